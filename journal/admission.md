@@ -87,7 +87,7 @@ About a fifth of that time is glibc's allocator, which is the next thing to try.
 
 ## On an idle machine
 
-The same script on 32 idle vCPUs of a Zen 3; [docs/admission.md](../docs/admission.md#measured) has the last run, whose
+The same script on 32 idle vCPUs of a Zen 3; [docs/internals/admission.md](figures-0.9.md#admission) has the last run, whose
 three overloads ran at once on separate cores. So the 17-fold p99 beside slow clients came mostly from the busy machine: in
 two runs it went from 17 to 39 and from 8 to 8 ms for a small GET, from 27 to 27 and 15 to 13 for a small PUT, and from 87 to
 207 and 71 to 203 for the slowest of 32 large GETs, which still misses the target.
@@ -103,6 +103,52 @@ where a 4 KiB read costs 200. The pacer's 2,000 refusals a second therefore take
 Each figure is from another VM or build, so **no gain is shown**. A wrong guess was a wakeup of the audit thread per request:
 it already batches. The core's profile is flat: thread wakeups 12% of its busy time, glibc's allocator 13%, and no function of
 the gateway above 1.2%. Next: pace refusals by their measured CPU time, and stop reading from a refused key's connections.
+
+## The resulting rules, as of 0.9.0
+
+### Queues and memory
+
+Free capacity goes to the key that runs least. A key that uses under an eighth of a queue starts at once, until
+the total reaches twice the limit; no key counts for more than the limit there. A request that has not started after 10 s, or a transfer after 50 s, also gets `SlowDown`. A refused
+request had no effect, and the SDKs retry it. A read's size is known only after its catalog lookup.
+
+A burst of large transfers therefore waits, and is charged no memory until it starts. Under a lasting overload each admitted transfer waits
+about 25 s, so a client needs a longer timeout than that.
+
+A request whose client limits its speed has no weight in these queues, so thousands of slow clients make no other
+request wait there. They still use CPU time (measured). While the gateway's own link has a queue, only clients below 2 MB/s count as slow. If a link that only the
+clients use is saturated, they all do, and memory is the only limit.
+
+A lone key's requests may occupy 80% of `max_connection_count`, and each further key's 80% of the rest. Beyond that they get `SlowDown`.
+
+A refusal costs CPU time too. Beyond 2,000 a second per foreground thread, refusals are delayed, which slows a client
+that retries at once.
+
+Time in a queue does not reorder writes: a write that was delayed while another one changed its key is refused. It gets `SlowDown` if
+any request waited in a queue meanwhile. A write that waits for an earlier one, such as a long copy, keeps running in its queue.
+Every 2 s it gets `SlowDown` if other requests of its access key wait to start there.
+
+#### Memory
+
+`gateway.client.memory_bytes` (6 GiB) bounds the buffers of transfers. A transfer never waits for memory.
+
+| Part | Use | A lone key gets | When it is exhausted |
+|---|---|---|---|
+| Two thirds | 512 KiB per read, 1.25 MiB per write, and what the transfer moves in 0.5 s; six times an XML body | 80% | New requests get `SlowDown` |
+| One third | Read-ahead until a client's speed is known, and read-ahead that was cancelled; a write's plaintext for another attempt; sixth projections after the quorum | 50% | A read starts with a small window. A write drops its plaintext, and a node whose backlog exceeds its memory. If it loses two of a segment's nodes, it copies the segment from the other four. Four such copies run at once, with about 8 MiB each beyond `memory_bytes` |
+
+Each further key gets the same fraction of what is left. A connection's HTTP and TLS buffers, up to 1 MiB, are
+bounded by `max_connection_count` instead. Up to 1 GiB of freed buffers stay in a pool for 20 to 40 s.
+With 500 slow uploads and 5,000 slow downloads a gateway uses about 7 GB.
+
+#### Nodes
+
+Uploads, foreground reads and background reads each have a queue, shared among hospitals and operators in the
+same way. 256 requests wait for the disk at once, and a caller gets "busy" when 256 more wait, the oldest for
+250 ms. A transfer that waits for its caller holds only 512 KiB of `node.transfer_memory_bytes`.
+
+With each upload, a gateway states how many others the access key has open to that node. A lone key gets 80% of its
+hospital's share, and its further uploads get 503.
 
 ## Bursts of large transfers
 

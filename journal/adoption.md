@@ -31,7 +31,7 @@ No alert uses `full_redundancy`, because it is false whenever a sixth transfer i
 
 ## What running the procedures found
 
-A script ran the commands of docs/deployment.md and docs/runbook.md as an unprivileged user, from the
+A script ran the commands of docs/guides/installation.md and docs/operations/README.md as an unprivileged user, from the
 unpacked package, with host names and paths mapped to loopback and one directory per machine. It
 replaced `systemctl` with the units' `ExecStart` lines, so the units' sandbox has only been checked by
 `systemd-analyze` (exposure 1.7 to 1.8). Prometheus 2.42 scraped that cluster, and every query of the

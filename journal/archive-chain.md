@@ -1,7 +1,7 @@
 # A hash chain for archived log entries
 
 **Problem.** A record's checksum shows that it is intact, not that it belongs to the history being restored. Three fixes narrowed that: known leaders,
-comparison with an intact log, and salts ([bug 640](bug-640-foreign-first-archive-block.md), [bug 870](bug-870-overlapping-archive-logs.md)).
+comparison with an intact log, and salts ([bug 640](bugs/bug-640-foreign-first-archive-block.md), [bug 870](bugs/bug-870-overlapping-archive-logs.md)).
 A block of the same file from before its disk's rollback passed all three, and with `--accept-loss` it outranked intact archives.
 
 ## Where the chain lives

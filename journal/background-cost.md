@@ -19,7 +19,7 @@ The position stops at the first record that was not live. An "unknown" verdict a
 every sweep, which is no more than the former cost. Each deletion has the same guards as before.
 
 A dead entry can be missed: the catalog keeps it for a day, a deletion can fail, and a scan can adopt a deleted record. The known cases
-clear the position ([node.md](../docs/node.md#orphan-sweep)). For unknown ones, each sweep checks a 64th of the groups whole. That is
+clear the position ([node.md](#orphan-sweep)). For unknown ones, each sweep checks a 64th of the groups whole. That is
 smoother than a whole sweep every 64 days, and needs no second timer. An older release ignores the positions and drops them, which costs one whole sweep.
 
 Measured on a development cluster with one node per operator, 128 groups and `sweep_interval = "3s"`, as `node_swept_projections_total` over ten idle sweeps:
@@ -43,9 +43,29 @@ record also has its whole index file read: at most 10 GB a day on a 20 TB disk o
 
 A node whose watermark covers the group's last entry has every live segment, so equal counts leave no room for an orphan. The rotation skips such a group, and spends its
 minimum of 512 projections on the others. An undetected loss can hide one orphan until the scrub finds the loss. A group with a segment in its grace period has a higher count, and is
-swept whole in its turn as before. So under daily deletions in every group the cost is unchanged. `unchanged_group_costs_no_verdict_until_its_count_differs` tests both cases.
+swept whole in its turn as before. So under daily deletions in every group the cost is unchanged.
 
 On an idle development cluster, over six sweeps, a node with 4,000 and 40,000 projections asked for 1,117 and 7,168 verdicts per sweep before, and for none now. Those uploads had filled few groups.
+
+Release 0.10.0 removes this comparison, so that 64 sweeps bound an orphan's life without a condition (`rotation_deletes_an_orphan_beside_an_undetected_loss`). The idle cost is
+that of the table above again, which is under half of the scrub's.
+
+## The resulting rules, as of 0.9.0
+
+### Orphan sweep
+
+The index announces the death of every segment that has been live, so a sweep asks about a live projection once. For each
+owned group, the checkpoint holds the position of the first record that was not live. The next sweep starts there.
+
+| A sweep checks a whole group | Reason |
+|---|---|
+| In rotation, for a 64th of the groups and at least 512 projections, unless the node is up to date in the group and stores exactly as many projections as the catalog has live segments | Bounds the effect of a missed entry to 64 times `sweep_interval`. If the group also has an undetected loss, the counts can be equal, and that time starts when a read or the scrub finds the loss |
+| If the node does not own it, or its assignment or the catalog's incarnation has changed | The node has not followed its index |
+| After damage in it, or a failed deletion | A scan adopts deleted records again |
+| If the last sweep ended more than `sweep_interval` ago | The catalog may have trimmed entries while the node was down |
+| If dead entries overflowed or a restart interrupted them, and in `coravel scrub start` | |
+
+So an unchanged group costs two rows of the catalog and no verdict. A group with new records has its whole index file read, which is 40 bytes per projection.
 
 ## The scrub
 

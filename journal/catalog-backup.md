@@ -69,6 +69,33 @@ transaction would otherwise keep the state file from reusing pages.
 The test replaces the marker with a FIFO, whose `open` blocks. Its first version then stopped the replica,
 and hung: the test fixture drops the Tokio runtime, which waits for blocking threads. The binary does not.
 
+## The resulting rules, as of 0.9.0
+
+### Generations
+
+A new generation starts every `snapshot_interval`, at the finalization of feature level 7, and after a gap in the replica's log, a failed fsync, or the loss
+or damage of one of its own files. The previous generation's log continues, if it is intact, until the new snapshot is complete, so it can
+replace that snapshot. Other voters confirm each snapshot's state hash. The replica checks that the current
+generation's files exist at every `log_interval`, and reads them again from the device at a mean of 4 MiB/s, at most once in ten intervals.
+
+A replica continues only a generation of its own incarnation that ends with an entry of its own log, and whose chain leads to its own state. If it finds at its start
+that the catalog has lost archived commits, it puts a file `diverged` into its generations. Those, and
+generations of other incarnations, from before a restore or of another cluster, stay until you delete them.
+
+### Damage
+
+| Damage | Result |
+|---|---|
+| A snapshot | An earlier generation or another host's archive is used, with a warning. |
+| A log file is changed, truncated, unreadable or missing | Another generation or host supplies the damaged entries, with a warning. The intact entries after a file's damage are used too; before feature level 7, only those after its last damage. Otherwise an error names the lost range. |
+| A log file has a block of another log, or of the same file before its disk's rollback | The same. A block that links correctly loses to an intact log or snapshot, unless it has a higher lease epoch. So does the damaged log of a real rollback that lacks its new epoch; `status` then names the missing commits. |
+| The same, in a generation from before feature level 7 | It counts as damage if its salt differs, if its entries have other indexes or a leader that was no member, or if an intact log agrees with the file after the block. Otherwise the file equals the damaged log of a real rollback. The restore then fails and names it, and `--accept-loss` may prefer it: name only the intact archives. |
+| A log file other than the first starts at or after the end marker, as in a copy that was updated without deletions after a rollback, or that has an old `0.end` | Its entries count as damaged, because they may be of another history. Copy the archive again, into an empty directory. If it is lost and was never rolled back, delete the copy's `0.end` and pass `--accept-loss` to replay them. |
+| The end marker or the log directory of a host's latest generation | An error, because the range is unknown. Name only the other hosts' archives. |
+
+After such an error, `--accept-loss` restores the commits before the damage. Two losses cannot be
+detected: a latest generation that was removed whole, and the truncated end of a log from release 0.1.0.
+
 ## openraft's storage suite
 
 Of its 46 single-store tests, 43 passed at once. Three read from index 0 in a log that starts at 1 with nothing

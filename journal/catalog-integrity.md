@@ -116,6 +116,60 @@ the page checksums. Not separated from redb's other work: two more inserts for e
 time. If they matter later, those two rows can be hashed in memory and stored once for each batch.
 Lookups that miss the cache were not measured.
 
+## The resulting rules, as of 0.9.0
+
+### Checks and verdicts
+
+| Check | When | Finds |
+|---|---|---|
+| Page checksum | At every read from the state file | Flipped bits, and a lost or misdirected write of a page or of its checksum, before they affect an answer |
+| Rows that a command needs | At every command | A row that is absent or does not decode |
+| Comparison of the state hash with the other voters | Every second, and before a snapshot, a backup or an archive generation | A replica that applied a command differently |
+| Recomputation of the hash from the rows | In every export and import; and in a scrub at start, of 128,000 rows a second, or faster if that would take over an hour. It repeats after 30 times its shortest possible duration and at least 10 s, but within 24 hours | Rows that changed in memory; lost writes of both a page and its checksum |
+| Checksums of the state file, the log and `replica`, read from the device past all caches | At the end of each scrub, at 100 MiB/s, or faster if that would take over 6 hours | Damage that only the next restart would meet. `replica` is rewritten from memory |
+
+Only a majority of all voters decides. A learner has no vote.
+
+| Verdict | Condition | The replica |
+|---|---|---|
+| Confirmed | A majority has its hash | Answers, and may send a snapshot or a backup |
+| Unconfirmed | Too few voters reply, and none has another hash | Answers only if it did before. Copies nothing |
+| Disputed | A voter has another hash, and no majority decides | Answers nothing, sets `is_disputed`, stays in Raft and compares again |
+| Outvoted | A majority of active voters has one other hash | Is corrupt |
+
+A dispute ends when enough voters run. If they are lost, restore a backup.
+
+A replica that fails a check or is outvoted answers nothing more, writes `corrupt-ID` into `data_dir` and exits.
+At its next start:
+
+| The other replicas | The replica |
+|---|---|
+| Have a quorum and a confirmed leader | Moves its files to `retired/ID`, joins as a learner, and deletes them once it is ready. It waits, and logs why, until twice the size of `state.redb` is free |
+| Have none within 3 s | Scrubs its whole state. If that passes, it removes the marker, starts, and is compared again. Otherwise it keeps its files and waits for the quorum |
+
+`status` reports a problem while a replica has less than three times the size of `state.redb` free, so the alert `ProcessProblems`
+fires before a refill stops fitting.
+
+If three are corrupt, restore a backup.
+
+At the start, a read that gets `EIO` for a second while the device stores and returns new files counts as corruption too.
+Later, one `EIO` on a page of the state file does.
+
+A file with the format marker of a later release, or a record with a valid checksum that does not decode, is
+not corrupt: the replica names the file, changes nothing and exits. A release that changes the format of `replica` or of the log first raises the
+version of `log/0.end`, which a checksum covers. So beside a current end marker, a higher version in those files is corruption.
+
+A replica answers once a majority has confirmed its hash, but only a complete scrub shows that its rows have that hash.
+Until its first scrub ends, it sends each query to the other voters too, and returns an answer that two replicas give.
+As the leader, it reports a command's outcome only after a majority has confirmed the resulting hash. It sends its cluster map
+only once a second replica has had the same, and a `status` only if a second replica has the rows that it read. The checks before a drain,
+a revocation or a replacement need the same confirmation. After that scrub, corruption of a replica's memory can change that replica's answers until the comparison or the scrub
+finds it. It deletes no projection, because a node needs the verdict `Dead` from two replicas.
+
+After a failed fsync the page cache may hold data that the disk lacks. The replica exits with status 74,
+which its unit does not restart, and writes `fsync-failed-ID` into `data_dir` and `$RUNTIME_DIRECTORY`.
+It refuses to start until the host reboots, and then treats its files as those of a replica that failed a check.
+
 ## Full disks
 
 Equal disks fill together, and without a quorum that can append there are no reads either. So new data is

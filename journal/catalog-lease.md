@@ -69,6 +69,34 @@ It omits signatures, placement maps, a deposed leader that still runs, and catal
   on three voters and accepts writes, each on two disks until a fourth host joins.
 - The lease deletes less than planned for now: level 6 has no heads, so the earlier checks stay until its support ends.
 
+## The resulting rules, as of 0.9.0
+
+### Changes of the roster
+
+A lease quorum and a fence quorum share two slots, and a node in each. One slot's operator may lie. The other's node either
+reports the settled head or refuses the old catalog's next renewal. A catalog leaves a roster only after a lease quorum of
+it has stored the joint head. So a fence of an old roster either prevents that change or finds a head that names the next roster.
+
+**A backup without an epoch**, as of level 6, does not show whether heads exist. Its restored catalog refuses gateways until a fence quorum has
+reported, and applies step 1 to the reports. A node of release 0.6.0 counts as one without a head. The check is not repeated once a gateway has opened an upload lease.
+
+### Heads on nodes
+
+The nodes grant the catalog its lease. Each keeps a stream to the leader, which needs neither
+a cluster map nor a registration, and stores what the leader sends before it replies:
+
+| Item | Rule | Writes |
+|---|---|---|
+| Promise | Only a higher epoch replaces it | Two fsyncs per fence |
+| Head | Ignored if it is below the promise or the stored head | One fsync per second while the catalog commits, and none while it is idle |
+| Placement map | Stored before the head that names its hash. From feature level 8 it is a list of parts that the node does not decode. The leader sends only the changes, and fetches the map to accept a loss | The whole map and two fsyncs, per change of an owner, host or operator |
+
+The files are preallocated, so a node with a full disk still stores heads. Only a first map above 64 KiB,
+or one that doubles in one change, needs free space. A node that cannot write them renews no lease, and `status` says so. It still serves reads.
+
+A node leaves a leader that has had no lease for 5 to 10 s, and searches from another host, so that an old or abandoned catalog cannot
+keep it from the current one. A catalog without a lease sends no cluster map. So nodes and gateways leave an incarnation only for one that has a lease.
+
 ## Independent check
 
 A second model ran real clusters through full restarts in each order, pauses beyond the lease, elections, replacements, drains, full and read-only

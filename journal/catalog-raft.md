@@ -91,6 +91,62 @@ replica stops sending Raft requests, which costs one election timeout and also k
 Checking its own certificate would not find a slow clock if that certificate is months old and a gateway's is new, so it
 compares clocks, and yields only to a majority that agrees. With two replicas down, a wrong clock is not detected.
 
+## The resulting rules, as of 0.9.0
+
+### Delays, elections and handovers
+
+Every change of the map or the hints wakes every node, so these delays grow with the number of nodes:
+
+| Delay | With 1,000 nodes |
+|---|---|
+| Between one operator's batches of up to 32 registrations | 200 ms |
+| Between the hints that a node receives. Gateways receive them at once | 500 ms |
+| Before a node hedges a request; a map stream | 800 ms; 200 ms (200 and 50 ms up to 250 nodes) |
+| Between a node's attempts, at most | 1.2 s (300 ms) |
+
+A read index uses no clock. The leader takes its commit index, and a quorum confirms that it has
+granted no later vote. One round serves all the queries that were waiting. It asks the two voters
+that answered first last time, and the others if those are late.
+
+A follower starts a pre-vote after 1 to 1.25 times `election_timeout` without a heartbeat.
+Heartbeats wait for no disk. The timeout of an election in progress grows with the measured time to
+store a vote, on this replica or the slowest that a quorum needs, and doubles after each failure.
+
+A checkpoint delays the commands behind it, by seconds on a slow disk. A leader that has applied no
+committed entry for twice `election_timeout` logs a warning and hands over to the most up-to-date
+voter. After two handovers each doubles that time, up to eightfold, until five minutes pass without one.
+
+A replica whose certificate has expired, or whose clock is more than an hour from the time of most voters that answer,
+cannot accept clients. It logs the cause and is not ready. It stands for election only after four election timeouts without
+a leader, and then leads only until a quorum has its log.
+
+| A leader that | Does |
+|---|---|
+| Has had no quorum for four election timeouts, or 60 before its first commit | Sends nothing for four, so that its remaining followers can vote, and restarts its timers of silent nodes |
+| Receives none of its followers' 10 kB pings for 3 s | Hands over |
+| Has not answered a gateway for 10 s, even through a tunnel, and the gateway reports that through a follower | Hands over. Within an hour it does so again only to a replica that has had no such report |
+| Hears no node of two operators, and both report that through a follower | Hands over, within that same limit |
+| Has committed nothing of its log for 5 s | Reports a problem in `coravel status`, which shows writes as refused |
+
+A replica whose log write has taken 5 s is not ready, and answers no probe. The leader pings its
+followers too, and one that receives heartbeats but no ping for 3 s is not ready. Nor is a follower that receives
+heartbeats while six of its pings to the leader fail.
+
+### Credit for removed rows
+
+The state file reuses the pages of removed rows, but seldom shrinks. So new data has a credit of four times the bytes by which the rows
+are below their peak, down to a floor above the second threshold. The floor leaves the greater of a quarter of the difference between the two, and an eighth
+plus the estimate for a deletion of 1,000 keys: 32 MiB, or about the state's size if that is less. Deleting objects thus ends the refusal, unless the free space is
+below that floor. The rows of their segments go only after the retention periods.
+One of an object's two copies of its key stays for days. A sealed bucket's feed keeps another for `tombstone_retention`,
+so deleting its objects frees little before then.
+
+A new replica refuses a file system under 200 MiB, whose reserve cannot hold that estimate. Enlarge one that an earlier release accepted.
+
+A command takes most of its space at the next checkpoint. So the commands of about the last two `checkpoint_interval`s
+count with an upper estimate, and near a threshold a burst is refused while a lower rate passes. The retained log
+is at most 1/16 of the file system, and a log file 1/64.
+
 ## A follower with a frozen disk
 
 Heartbeats wait for no disk, so such a follower stayed ready, served an old map and reported a current archive. All three

@@ -15,4 +15,4 @@ A follower was wiped under 1,000 overwrites a second, with a log of 256 KiB, on 
 The scrub ran at a constant rate, so its first pass would take 2.9 hours at that size, with every query sent to a second replica. Its rows now take at most an hour, the device at most six,
 and it repeats within 24 hours. The step count comes from the tables' row counts. The pacing of a large state is tested only in virtual time.
 
-A later measurement at 30,000 and 300,000 objects, with the scrubs, is in [docs/capacity.md](../docs/capacity.md#refill-and-scrubs). Its first attempt shared the cores with compilers, and its refills took up to six times as long.
+A later measurement at 30,000 and 300,000 objects, with the scrubs, is in [docs/reference/capacity.md](figures-0.9.md#refill-and-scrubs). Its first attempt shared the cores with compilers, and its refills took up to six times as long.

@@ -77,6 +77,59 @@ The simulation has a fixed membership. The rule's handling of joint configuratio
 only, and follows Raft's argument: the witnesses are counted in the configuration of their most
 up-to-date log.
 
+## The resulting rules, as of 0.9.0
+
+### Empty directories and stalled disks
+
+**With an empty directory**, it takes a new Raft ID and joins in the same way, as a learner. When it
+has caught up, the leader replaces the host's old ID with it in one joint change. An empty directory
+never starts a catalog. It awaits every host's probe, and joins only if exactly one Raft group has an active quorum. A
+restored group that most hosts have not joined counts only while a majority of the hosts is empty or belongs to it, at most one has another
+group's data, and none belongs to a catalog that has run since the restore.
+
+**With another catalog's directory**, it takes no part. It exits, and changes nothing, if the directory belongs to
+another root key. With the directory of another incarnation it stays in `probing`. If the file `replica` is damaged, the
+state file identifies the catalog, and only that catalog refills the directory.
+
+### Stalled witnesses
+
+No replica votes in an epoch before step 3, so every epoch with a forgotten vote is known to a witness
+with a current disk, and the new epoch is beyond it. An active replica that missed the change loses
+its leader or its quorum, probes, and enters the epoch that it finds.
+
+A replica with a stalled disk is no witness, so every process also reports from memory the last commit that it knows of, and the
+last entry that may be committed. While the witnesses lack a reported entry, a restarted replica stays in `probing` and logs its
+`required_index`. Bring back the replica that has it. If that one is lost, stop all the others, then start them: the catalog loses the entry.
+
+A probing replica takes two appends, which truncate nothing and which it does not acknowledge, so no commit depends on its disk:
+
+| When | It |
+|---|---|
+| Only a stalled follower has the reported entry | Copies the entries after its own last one from that follower's memory, which holds 16 MiB. If no log ends there, or all have a later vote, killing the follower ends the wait, and loses nothing unless two disks are old |
+| The leader commits no fresh entry within 5 s | Applies its own log up to the leader's last applied entry, so that its state hash can confirm a snapshot for other voters |
+
+### An image from before a refill
+
+So if all replicas restart, with one dead and one on an image from before its refill, the catalog waits for the fifth or for `confirm-disk`.
+No rule can avoid that. The dead host, the refilled disk and one other replica may have committed one more entry before that replica was
+rolled back, and the four running disks are then the same as without that entry.
+
+### Checks
+
+`crates/catalog/raft/src/restart` has no I/O. A seeded simulation runs it on a model of Raft, with lost,
+delayed and reordered messages, one-way partitions, crashes and rollbacks. It checks that all
+replicas apply one sequence, and that any four recover. It must find a conflict with plain Raft,
+with two old disks, without the minimum log and without the fresh entry. Its membership is fixed;
+tests of five replicas on real sockets cover wipes and replacements.
+
+A second scenario starts the replicas in all 120 orders with up to two wrong states, and restarts one. It checks
+that no wrong state is served or copied, that no right one is outvoted, and that all five recover.
+
+```sh
+cargo test -p coravel-catalog -p coravel-catalog-raft
+CORAVEL_SEED_COUNT=200000 cargo test --release -p coravel-catalog-raft simulation
+```
+
 ## Bootstrap and restore
 
 `catalog init` writes the same first entry on every host, and the first start is an ordinary

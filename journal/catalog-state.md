@@ -1,6 +1,6 @@
 # The catalog state machine
 
-`docs/catalog-format.md` has the rules. This entry has the reasons; `metadata-scale.md` has the figures.
+`docs/reference/catalog-format.md` has the rules. This entry has the reasons; `metadata-scale.md` has the figures.
 
 ## Holes found while writing the rules down
 
@@ -61,6 +61,41 @@ wrong under a new epoch only after a release and a return with no report in betw
 
 500 seeds of 6,000 steps pass: 43,744 commits, 14,947 releases, 1,571 lease expiries, 1,933 restores.
 Its nodes and gateways are models, so it says nothing about the real node's deletions.
+
+## The resulting rules, as of 0.9.0
+
+### Segments and branches
+
+| State | Group index | Verdict | Ends |
+|---|---|---|---|
+| Uncommitted, lease open | none | `Retained` | at the commit, at `AbandonSegments` (dead), or when the lease closes or expires |
+| Uncommitted, lease expired | none | `Retained` | when its gateway closes the lease, or sends no `AbandonSegments` for `grace_period`, or for 4 times `lease_timeout` while it has an open lease or is revoked. If a branch started during the lease, that time runs only while the gateway has an open lease, so never after its revocation |
+| In an object or a part | `Live` | `Live` | when it is overwritten, deleted or aborted |
+| Queued | `Live` | `Live` | when the leader supersedes it, at up to 16,000 segments a second |
+| Superseded | none | `Retained` | after `grace_period`, or when the Trust approves its immediate erasure |
+| Dead | `Dead` | `Dead` | after `tombstone_retention`, once its lease is closed. Only the index entry ends if the lease precedes a restore or a `RecordRollback` of its hospital |
+| No record, lease closed | none | `Dead` | |
+| No record, lease unknown, of an earlier incarnation, or closed and from before a `RecordRollback` of its hospital | none | `Unknown` | |
+
+Every read waits for the commands before it. So a deletion, overwrite or abort supersedes at most 4,096 segments,
+and queues those of its remaining objects and uploads; so does a completion with the parts that it omits. The objects disappear at once. Nodes still repair a queued segment, and `status` counts it
+without naming an object.
+
+A restore starts a new incarnation: it closes every lease and gives every assignment a new epoch. A
+lease is opened for one incarnation, so segments of the lost history stay `Unknown` (I13).
+
+#### Branches
+
+A catalog that has lost commits reuses their indexes and terms. So each leader first commits `StartBranch`,
+with a random ID and its wall clock, and the state keeps the first index of the last 1,024 branches. A branch and an index identify a commit.
+
+The reply to a mutation has such a position. A gateway reports its last ones every second, and before it closes a lease. If the
+incarnation lacks one, the leader commits `RecordRollback`: `status` names the gateway until a restore or its revocation. For that gateway's
+hospital, segments of existing leases stay `Unknown` if they have no record or their part is discarded, and no existing upload times out.
+That includes a part that was discarded before the report and is still in its grace period. That period starts again if the part's lease precedes a branch
+that a gateway of the hospital may still report: one that started during an expired lease whose segments are retained, or since the last renewal of an open lease.
+It is any branch, until every unrevoked gateway of the hospital that has ever started has reported to the current leader. So a stopped gateway keeps the discarded
+parts that precede an election until it runs again; revoke one that is retired. From that level, a part whose grace period spans a restore becomes `Unknown` too.
 
 ## Weak
 

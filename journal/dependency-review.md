@@ -120,7 +120,7 @@ because the mock catalog registers one node; the privacy tests cover the later c
 ### Format version 1
 
 The fixture was written after the first pass's additions: it has the `FINDINGS` table and checkpoint
-variant 1. The tables of `docs/catalog-format.md` agree with the code; `docs/format.md` omitted the
+variant 1. The tables of `docs/reference/catalog-format.md` agree with the code; `docs/reference/format.md` omitted the
 checkpoint's variants. The fixture test cannot fail on an unreadable checkpoint, which a node discards,
 or on a log command that the fixture lacks. `encoding_is_frozen` now fixes the checkpoint and every
 internal command.
@@ -147,7 +147,7 @@ Each had a test already.
 | Closed leases, groups owned before a restore, redb's unverified pages, s3s's `==` | As in the first pass. The docs state each. A version 2 signature cannot be compared outside s3s without a second verifier |
 | Any other panic in s3s ends its connection; it aborted the gateway until panics were isolated per connection | Its `unwrap`, `expect` and slice expressions outside generated code and form uploads were listed, and no other reachable one was found |
 | An operator can hold 2 GiB and all connections of another's node | Revoke it |
-| 44 slow large uploads use a gateway's whole write budget | `write_memory_bytes`; in `docs/client.md` |
+| 44 slow large uploads use a gateway's whole write budget | `write_memory_bytes`; in `docs/internals/gateway.md` |
 | A node that changes its `host` can leave two owners of a group on one host | Only if no other node can take the group |
 | An oversized TLS record gets the alert `unexpected_message`, not `record_overflow`, and a fragmented KeyUpdate is refused | Both end the connection, and no Coravel peer sends either |
 | A checksum algorithm header without a checksum is accepted; S3 answers 400 | The gateway computes and stores that checksum |

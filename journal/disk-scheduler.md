@@ -51,6 +51,32 @@ request at a time would confine a node on tmpfs to one core. So the depth is 6 m
 8 ms, a disk that streams 280 MB/s would reach a depth of 2, seek, and oscillate (calculated). A request whose thread never
 slept counts as no device time; otherwise a `SCHED_IDLE` thread's wait for the CPU would look like a slow disk.
 
+## The resulting rules, as of 0.9.0
+
+### Scheduler
+
+A device serves its own queue in any order, so requests of a lower class wait in the node. The real and the
+simulated disk use the same scheduler, and it has no settings.
+
+| Class | Request size | Starts when | Share of a saturated disk | CPU class |
+|---|---|---|---|---|
+| Read | whole | fewer than 32 reads run | the rest | read |
+| Upload | 8 MiB | fewer than *depth* reads and 8 uploads run | about a fifth | upload |
+| Repair, then maintenance | 1.25 MiB | fewer than *depth* requests of any class run | about 3% each | background |
+
+*Depth* is the number of requests that the device serves in 6 ms, from 1 on a spinning disk to 8. A transfer
+continues before the next of its class starts, and a cancelled read uses no share. Flushes and metadata operations precede the transfers of their
+class, and never run on background threads. On a device whose flushes take time, those of repairs instead wait until
+the class is idle or has moved 40 MiB, and then start together, so that they share one commit of the file system's
+journal. A write of many small buffers is first copied into one, because the kernel would split it.
+
+A disk counts as **slow** while most of its seeks and long transfers take over 3 ms per 1.25 MiB. The store and
+repair then use longer runs.
+
+A volume with an IOPS or throughput limit holds every request once its tokens run out. After two such stalls
+of reads within 10 s, the scheduler limits background transfers to 85% of the rate that caused them, but to no
+fewer than 80 a second. The limit rises again until the next stall, and applies only while gateways read.
+
 ## Pacing
 
 150 read IOPS by the `blkio` throttle, ext4 on a loop device with requests of at most 1.25 MiB. Eight 16 MiB background

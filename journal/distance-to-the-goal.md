@@ -1,85 +1,57 @@
-# What separates 0.9.0 from twice MinIO's loaded rebuild
+# What separates 0.10.0 from its speed goals
 
-**Problem.** Repair gets the CPU time that reads and uploads leave. On 32 Zen 3 vCPUs it restores 0.97 GB/s, and the goal is 1.16
-([method and all runs](../docs/performance.md)). The read p99 is 128 ms against a goal of 100.
-
-## The CPU budget
-
-Cores during the loaded rebuild, user plus system, in three alternating runs on tmpfs. Only each run's eight largest classes were recorded.
-
-| Thread class | 0.9.0 | 0.8.0 |
-|---|---|---|
-| Repair: nodes' background threads | 6.0, 4.9, 6.7 | 1.8, 1.7, 2.3 |
-| Reads: gateways' foreground threads | 6.0, 6.4, 6.1 | 7.7, 7.7, 7.8 |
-| Reads: nodes' foreground threads | 4.0, 4.2, 4.0 | 5.4, 5.4, 5.4 |
-| Reads: nodes' disk threads | under 0.8 | 1.5, 1.6, 1.6 |
-| Uploads: gateways | 2.5, 2.6, 2.7 | 3.2, 3.3, 3.0 |
-| Uploads: MD5 | 1.2, 1.2, 1.2 | 0.9, 0.8, 0.9 |
-| Uploads: nodes | 1.2, 1.2, 1.3 | 1.4, 1.4, 1.3 |
-| Writes: nodes' disk threads | 0.6, 0.6, 0.7 | under 0.9 |
-| Catalog | 0.9, 0.9, 0.9 | 0.9, 0.9, 0.9 |
-| The client and everything else, by subtraction | 4.2, 4.6, 4.0 | 5.5, 5.5, 5.2 |
-| Idle | 5.3, 5.4, 4.3 | 3.7, 3.8, 3.5 |
-| Restored, GB/s | 0.97, 0.74, 1.03 | 0.24, 0.21, 0.29 |
-| The vCPUs' wait for the host in the whole run, s (0.9.0's includes MinIO's run) | 36, 32, 5 | 15, 25, 5 |
-
-Reads fell from 14.6 cores to about 10, and repair took the difference. A restored GB also fell from 9.9 CPU-s to 6.4.
-Much of both is the [page cache](page-cache.md), which on tmpfs serves every read. A cold rebuild on disks uses direct I/O.
+**Problem.** On 32 Zen 3 vCPUs, release 0.10.0 meets four of its nine goals for one machine ([method and all runs](../docs/reference/performance.md)). This entry has the distance to the others,
+the obstacles and the next designs. The analyses of [0.9.0](figures-0.9.md#the-cpu-budget-of-090) and [0.8.0](figures-0.9.md#the-analysis-of-080-which-led-to-the-page-cache) are with their figures.
 
 ## The distance
 
-| Goal | Missing, by calculation from the medians |
-|---|---|
-| Loaded rebuild | 0.19 GB/s, which is 1.2 cores at today's cost |
-| Read p99 | 28 ms. The median is already 83 ms |
-| CPU per GB read; written | 0.11 of 2.14; 0.42 of 6.26 |
-| Rebuild without load | 0.01 GB/s, with 11 cores idle |
-| 0.3 MB PUT | 1,740 a second on top of 3,745, with 9 cores idle at 32 clients |
+Medians of three runs. A goal that is a ratio uses MinIO's median on the same VM.
 
-In 0.8.0 the goal needed 12 cores, which no scheduling could find. Now the idle cores exceed the missing ones. Why repair leaves them idle was not measured,
-and using them may lengthen reads, because repair's memory traffic [slows them under any policy](idle-repair.md).
+| Goal | Needed | Measured | Missing, by calculation |
+|---|---|---|---|
+| Loaded rebuild, twice MinIO | 1.21 GB/s | 1.10 | **0.11 GB/s**, or 0.7 cores at 6.3 CPU-s per GB |
+| Read p99 during it | 100 ms | 110 | **10 ms**. The p50 is 75 ms |
+| CPU-s per GB read, 0.9 times MinIO | 1.96 | 1.99 | **1%**, which is less than the runs' spread |
+| CPU-s per GB written, 0.9 times | 5.47 | 5.67 | **4%** |
+| 0.3 MB PUT, twice MinIO | 5,408 a second | 3,916 | **1,492 a second**, or 1.5 of the 5.5 ms of CPU time per PUT |
+| Upload p99 under the load | 1 s | 377 ms | Met |
+| Rebuild without load, 2.5 times MinIO | 3.13 GB/s | 3.68 | Met |
+| CPU-s per GB restored, 0.9 times | 6.56 | 6.32 | Met |
+| 0.3 MB GET, twice MinIO | 8,082 a second | 10,600 | Met |
+
+The third loaded rebuild reached 1.22 GB/s, but MinIO was faster then too: the three pairs have ratios of 1.05, 1.83 and 1.72. The first pair ran on a busy host.
+
+**These runs include [0.6.0](figures-0.10.md) but not 0.9.0, so they show no gain over 0.9.0.** Its published figures are from another VM. Alternating runs during the development showed three gains:
+[the rebuild without load](where-the-time-goes-one-machine.md#what-each-change-gains) from 2.7 to 3.3 GB/s, and less CPU time per upload, by [12% at 0.3 MB](where-an-upload-spends-its-time.md#changes) and [4% at 60 MB](upload-cost.md).
+No change that was kept raised the loaded rate or lowered the read p99 measurably, nor did [a higher CPU weight for repair](repair-weight.md).
+
+## What stands in the way
+
+These measurements are from the release's development, mostly on a busy host. Under the load, reads take about 10 cores, uploads 5, the client 4, the catalog 1 and repair 4 to 7.
+
+| Goal | Obstacle | Measurement |
+|---|---|---|
+| [Loaded rebuild](where-the-time-goes-one-machine.md) | The kernel leaves vCPUs idle beside full run queues | 5.8 vCPUs are idle while 46 threads wait on others, and none is idle for lack of work. Every variant of batches, windows, threads and policy left 5.2 to 5.9 idle. Pinning halved the rate |
+| | Repair gets only what the load and the host leave | Each further core in the gateways costs it 0.23 GB/s, and each core of steal time 0.13 |
+| | Its own cost is near that of its passes | Its threads take 5.4 to 6.0 CPU-s per GB, and the protocol's passes over memory and ciphers are counted at 5.5 with the disk's write |
+| [Read p99](where-a-read-spends-its-time.md) | One gateway thread serves a read, and is preempted | A read is on a CPU for about 60 ms. A typical one is preempted for 16 ms, and the slowest 1% for 62. Another vCPU was idle during 99% of the preemptions' time. A second thread cost a fifth more CPU time, and no scheduling policy reached the goal |
+| [CPU per GB read](where-a-read-spends-its-time.md#cpu-time) | Copies and ciphers | Half of the cost is passes that the design needs. The rest is spread over many kernel functions |
+| [CPU per GB written](upload-cost.md) | MD5, and copies to cold memory | MD5 costs 0.4 CPU-s per GB in a closed loop, and 1.0 to 1.5 when few uploads overlap. The gateway's socket calls cost about 1.0, by calculation |
+| [0.3 MB PUT](where-an-upload-spends-its-time.md) | CPU time, spread over twelve processes | The servers use 20 to 23 cores in every variant. In a profile, a PUT takes 1.4 ms for its bytes, 0.9 for wakeups, 0.6 for the runtime and the allocator, and 2.9 in functions of at most 0.06 each |
+
+Which rule of the kernel leaves the vCPUs idle was not established, and no physical machine was measured. Separate machines have [other obstacles](where-the-time-goes.md#what-stands-in-the-way).
 
 ## Next designs
 
-| Design | Evidence |
-|---|---|
-| Send HTTP responses without a copy | 0.4 of the gateway's cost per GB read, its largest remaining item. An HTTP client sends no receipt that frees the buffer ([zero-copy-sends.md](zero-copy-sends.md)) |
-| Let a repair stream read its own socket | The driver does half of the reading, into cold buffers. The first attempt lost rate and was reverted, with an unverified cause ([repair-data-path.md](repair-data-path.md#who-reads-a-links-socket)) |
-| Tune the batch count, and time `SCHED_IDLE` again | Its own gain is not shown, and its last runs included that reverted change ([idle-repair.md](idle-repair.md)) |
-| Large folios for cached ranges | Loads and hits four to five times cheaper on ext4. No method yet loads an exact range ([page-cache.md](page-cache.md)) |
-| Interleave two scalar MD5 streams | MD5 costs 0.4 CPU-s per GB in a closed loop and over 1 under the load, where few uploads overlap. It needs an MD5 of the project's own ([upload-cost.md](upload-cost.md)) |
-| Keep no plaintext for another attempt | About 0.5 CPU-s per GB written, but a reset would fail every running upload (the same entry) |
-| Write each batch while it is cached | Under 1 CPU-s per GB on tmpfs, by estimate, and worse on a disk (the same entry) |
-
-## The analysis of 0.8.0, which led to the page cache
-
-CPU-s per GB by thread class, user + system, medians of three alternating closed-loop runs on tmpfs. be71e9e restored 0.6 GB/s under load.
-
-| | be71e9e | ebb8422a |
+| Goal | Design | Evidence |
 |---|---|---|
-| Read: gateway | 0.55 + 0.82 | 0.60 + 0.93 |
-| Read: node's runtime threads | 0.32 + 0.75 | 0.47 + 0.63 |
-| Read: node's disk threads | none | 0.01 + 0.32 |
-| Restore: repair threads | 3.76 + 3.90 | 3.78 + 3.90 |
-| Restore: disk threads | 0.28 | 1.54 |
-| Write: gateway's upload threads | 2.29 + 1.44 | 2.07 + 1.65 |
-| Write: node's upload threads | 1.10 + 0.67 | 0.70 + 0.70 |
-
-Most of the gap is in the disk threads. be71e9e copies small pieces from tmpfs on the thread that sends them, while this code fills a 4 MiB buffer
-that is cold when another thread reads it. That branch never runs on a disk, so it was not ported. Cheaper ciphers and checksums changed little,
-and 17 combinations of window, read and socket sizes gained nothing beyond the noise of 5%. That memory traffic is the limit remains a hypothesis.
-
-## The figures published with 0.8.0
-
-Three alternating runs without a warm-up, on an idle VM with 32 vCPUs of an AMD EPYC (Zen 3), with 300 objects of 60 MB on a tmpfs
-with huge pages. The layout and the load are those of [the method](performance-0.3.md#method), from an independent open-loop S3 client, without the gateway cache.
-The load [saturates such a machine](performance-0.3.md#zen-3). The first rebuild of 0.6.0 outlasted its 30 s, so that rate is overstated.
-
-| | Commit `ed00596` | Release 0.6.0 | MinIO, without TLS |
-|---|---|---|---|
-| Rebuild under load, GB/s | 0.19, 0.24, 0.22 | 0.15, 0.17, 0.17 | 0.57, 0.57, 0.56 |
-| Read p99 during it, ms | 311, 220, 202 | 682, 646, 506 | 236, 334, 382 |
-| Upload p99, s | 3.3, 2.2, 1.8 | 16, 15, 15 | 0.39, 0.40, 0.41 |
-| Failed requests | 0, 0, 0 | 29, 9, 10 | 0, 0, 0 |
-| Rebuild without load, GB/s | 2.26, 2.40, 2.29 | 1.99, 1.99, 1.98 | 1.25, 1.26, 1.27 |
-| CPU-s per GB restored; read; written, medians | 10.5; 3.11; 7.3 | 12.6; 3.51; 8.9 | 7.4; 2.23; 6.4 |
+| Loaded rebuild, read p99 | Measure on a physical machine with a stock kernel | It would show whether the idle vCPUs are a property of this guest. They exceed the missing cores eight times |
+| Loaded rebuild | Windows of a whole batch | 8 to 10% less CPU time per restored GB, and 0.78 against 0.71 GB/s with 8 batches. A helper needs a larger memory budget, or one that lends unused read-ahead to windows |
+| Read p99 | Fewer urgent batches at the priority of reads | Not measured. A killed node raises the p99 to [186 to 238 ms](where-a-read-spends-its-time.md#a-failure-during-the-rebuild), and these batches are the likely cause |
+| CPU per GB read | Data messages of two blocks | The gateway is 4 to 7% cheaper and the nodes 4 to 5% dearer. The totals overlap, and the load was not tried |
+| | Send HTTP responses without a copy | 15% of the gateway's samples. An HTTP client sends no receipt that frees the buffer, and `MSG_ZEROCOPY` copies on loopback ([zero-copy-sends.md](zero-copy-sends.md)) |
+| | Large folios for cached ranges, on disks | Loads and hits four to five times cheaper on ext4. No method yet loads an exact range ([page-cache.md](page-cache.md)) |
+| CPU per GB written | Interleave two scalar MD5 streams | It helps where few uploads overlap, and needs an MD5 of the project's own ([upload-cost.md](upload-cost.md)) |
+| | Keep no plaintext for another attempt | That copy cost 0.54 CPU-s per GB before non-temporal stores saved 0.27. A reset would fail every running upload |
+| | Write each batch while it is cached | Under 1 CPU-s per GB on tmpfs, by estimate, and worse on a disk |
+| 0.3 MB PUT | Several PUTs per node request and log append; one thread for Raft's tasks; one process for a machine's disks | Not built. One thread for a node's small uploads saved 10 of 48 context switches and a tenth of the CPU time |

@@ -36,7 +36,7 @@ down. So every node is asked, and filters by its own groups. At 1,000 nodes that
 
 | Data that no row lists | Answer |
 |---|---|
-| Dead for over 2 days | A node confirms only if its last sweep ended within 36 h |
+| Dead for over 2 days | A node confirms only if a sweep of all records started within 36 h, and left no dead one |
 | Deleted before level 9 | Outstanding until the last such grace period ends; then one sweep of all records |
 | Lost by a restore or a rollback | One sweep of all records lists the hospital's "unknown" segments, and the command reads their keys from their recovery records |
 
@@ -45,6 +45,8 @@ ever be complete again. Letting the Trust discard all of them would destroy othe
 open lease are "retained", not "unknown", so the number of such leases is part of the sweep's cause.
 
 A sweep of all records for every receipt would be simpler, and takes two hours on a node with 40 million projections (calculated from its pacing).
+Release 0.9.0 accepted any sweep of the last 36 h instead. But a periodic one omits old records, and also counted after a failed listing or deletion. So a node
+that had missed a dead entry confirmed data that it still had. The price of the correction is one such sweep for the first receipt in 36 h.
 The sweep's cause is compared for equality. A time or a commit index would not do, because both go back in a rollback.
 
 A repair can hold a verified projection in memory while every disk is erased. Waiting for all repairs would stall behind a rebuild.
@@ -76,3 +78,13 @@ The command now asks for the verdicts again after the nodes' listings. The first
 
 10,000 keys from a file took 8 s to delete, and 2.3 s from the approval to a complete receipt. That is one run of the development
 build on a busy machine, with 12 nodes on tmpfs. The cost of the two inserts per deletion has not been measured.
+
+## Three answers that were wrong or late
+
+| Fault | Fix |
+|---|---|
+| `--receipt-only` completed for `patient1` while only lost writes were under `patient1/`. The search for a key under a name asked only the catalog | The receipt already reads every lost write's key, and now keeps those under a selected name |
+| `kept_for_salvage` counted as pending for three days after any approved request of over 512 segments | The catalog reports whether a request still has chunks. The command then asks for the verdicts again, because the last chunk may end in between |
+| `lease_before_rollback` lasted until each gateway rotated its lease: 5 minutes, or an hour if unused | A gateway asks for the coverage at each renewal, and rotates once per report. Refusing the renewal in the catalog would fail the running uploads |
+
+The name that a deleted version leaves for 30 days stays: `object restore` needs it to report that a key is gone.

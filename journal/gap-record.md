@@ -34,8 +34,8 @@ result until the group's evidence or contents change.
 
 ## Damaged stripes
 
-The plan was to report which stripes are damaged, and to count intact blocks. That is the attempt which [bug 902](bug-902-pending-stripes-are-listed.md) undid, and no
-set of stripes avoids [bug 1051](bug-1051-checksum-error-hides-wrong-bytes.md): the digest covers a whole projection, so nothing verifies the other
+The plan was to report which stripes are damaged, and to count intact blocks. That is the attempt which [bug 902](bugs/bug-902-pending-stripes-are-listed.md) undid, and no
+set of stripes avoids [bug 1051](bugs/bug-1051-checksum-error-hides-wrong-bytes.md): the digest covers a whole projection, so nothing verifies the other
 stripes of a damaged one. A damaged copy therefore never counts, and its segment is unverified until the repair decides.
 
 ## Measurements
@@ -55,7 +55,7 @@ Merging a page's gaps before their insertion changed little: at a load average o
 
 `endless_scrub` had a limit of 60 s, which measured the machine: the scrub runs at background priority, and took 54 s to 186 s at load averages of 80 to 250.
 It now fails after 30 s without a new maximum of verified bytes, damaged projections or failed repairs, each limited to one pass. In one concurrent run of release builds at a load average near 140,
-0.6.0 stalled and failed, and this code exited after 66 s. In another run 0.6.0 passed, after 176 s, so one run does not always tell them apart. 0.4.0, which has [bug 780](bug-780-scrub-never-ends.md), failed its one run.
+0.6.0 stalled and failed, and this code exited after 66 s. In another run 0.6.0 passed, after 176 s, so one run does not always tell them apart. 0.4.0, which has [bug 780](bugs/bug-780-scrub-never-ends.md), failed its one run.
 
 ## Independent check
 
@@ -69,9 +69,85 @@ node's restart, during two chained drains, and after a restore during a refill. 
 ## Wrong guesses
 
 - Listing ahead every 50 ms was expected to be free. It lists a segment twice, and with small objects the listing is the bottleneck. It now waits until the window has been full for 50 ms.
-- A pass over deferred gaps first waited only for the previous pass's retries. The test of [bug 780](bug-780-scrub-never-ends.md) showed that it must also wait for first attempts.
+- A pass over deferred gaps first waited only for the previous pass's retries. The test of [bug 780](bugs/bug-780-scrub-never-ends.md) showed that it must also wait for first attempts.
 - A requested scrub first asked for a second attempt at every segment after its reads. With 8,000 irreparable projections per node at a load average of 160, the reads took 110 s,
   and 456 segments still awaited their first attempt 25 s later. It now waits for one attempt from the time at which it finds the damage.
+
+## The resulting rules, as of 0.9.0
+
+### On the node
+
+For each group that it owns, or has owned and is not released from, the node keeps one exact **record of gaps**: every live segment that it has listed
+is either stored durably or in a gap. A gap is a range of the group's index whose segments have one state, so a wiped disk is one gap per group.
+
+| State of the copy | Meaning |
+|---|---|
+| Absent | The disk has no record |
+| Suspect | The record has a damage mark or the wrong size, and has not been read since |
+| Damaged | A read has confirmed the damage. Other stripes may be intact |
+| Undurable | The digest is correct, but a full disk refuses the write that makes the record durable |
+
+The node lists new commits once a second, and at once when its groups change. While it is behind, it lists 2,048 entries at a time, whether or not
+repairs make progress. A listing with entries is requested from two catalog replicas, and a segment is live if either lists it. A previous owner lists only
+the commits from before the move, and repairs nothing.
+
+Only the segments that the scheduler holds are limited. The node fetches them from its gaps in index order, a few groups at a time with up to
+256 entries of each, so that a batch finds consecutive segments. If an upload is still arriving, its repair first waits up to 5 s.
+
+| Repair | Meaning | Limit |
+|---|---|---|
+| Due | Waiting in the record for its first attempt | None |
+| Active | The scheduler has it | Twice `repair.max_in_flight`, or 4,096 if that is more, and one page of 2,048. Groups with exactly four reachable slots get two more pages, unless they have stalled |
+| Parked | It failed, and is retried when a helper returns, the map changes or a backoff ends | Twice `repair.max_in_flight`, or 4,096 |
+| Deferred | It failed while the parked set was full, and waits in the record. A group's next pass starts 1 to 10 s after the attempts of the previous one, at one page a second; or at full speed when a helper returns | None |
+
+So irreparable segments do not stop the others. After a failed repair the node reads a suspect copy, and ends the repair if it is intact. It asks the catalog for the verdict
+of a segment after its first failure, and about once a second for long-pending ones, and cancels the
+repair of one that two replicas call deleted or overwritten. If they no longer know the segment, it lists the index again from there.
+
+### On the leader
+
+The leader derives status, hints and its own commands from nodes' reports. This state is not
+replicated. Its durations are in configuration.md.
+
+- A watermark counts only while its node is up with a working disk, and only with the current
+  catalog incarnation, disk incarnation and epoch.
+- `full_redundancy` needs, for every group with live segments, six watermarks that cover its last
+  live commit, and no unresolved audit finding. It can be false for two seconds after any write.
+- `redundancy_lag_seconds` dates the first live commit above a watermark, among the 128 groups with the
+  lowest. A commit from before the leader's term is dated by its object's modification time.
+- A new leader delays the status for up to 4 s, until the nodes have reported to it.
+- `rebuilding` is true from a replacement until the operator's watermarks cover it. The end is
+  recorded in the state machine, so a new leader does not report the rebuild again.
+- `writable` needs one group with five healthy owners. An operator is `reachable` while any of its
+  nodes is up.
+- `pending_count` includes every live segment of a group whose owner has no current watermark.
+- An audit finding lasts until a gateway verifies the projection, the segment is superseded or the
+  group moves. It delays releases by that node. Each audit interval, gateways fetch their hospital's
+  findings and verify them again. Findings are stored in the state machine before the gateway gets
+  its reply, so they survive an election. `audit_failure_count` does not.
+
+#### Readability
+
+The leader has a copy of each node's record of gaps. Where the numbers of complete owners do not prove four projections, it
+intersects the ranges of the group's owners and previous owners. `status`, `status --unrecoverable` and the check before a revocation use that one result.
+
+A projection is **reachable** if its node is up with a working disk, and has listed the segment as stored or undurable. A segment that the node
+has yet to list counts if the node acknowledged it, unless the node is behind and has restarted or lost a later projection since. An audit finding overrides the node's claim.
+
+| Result | Condition |
+|---|---|
+| Readable | Four slots have a reachable projection, and no repair has failed because of a helper's reply |
+| Unreadable | Too few slots have a copy for each stripe to have four blocks. Or fewer than four are reachable, every source has listed the segment, and a repair has failed because of a helper's reply |
+| Unverified | Neither: a source has yet to list the segment, damaged copies await their repair by stripes, or a repair fails although four nodes claim intact copies |
+
+A damaged copy never counts as reachable, whichever of its stripes have valid checksums. They can hold wrong bytes, and a gateway needs the key stripe.
+
+- A revocation counts only durable projections on the remaining current owners, and is refused unless every segment is readable from those.
+- One status reads up to 16,384 index rows to count the segments in intersecting gaps. The others count as unverified until a later status has reached them;
+  the leader computes one every 2 s. `status --unrecoverable` examines every segment.
+- The leader keeps at most 65,536 ranges per node. A group with invalid ranges counts as not listed.
+- A node of release 0.6.0 names at most 128 missing segments, which count as suspect. Beyond them, it counts as not having listed anything above its watermark.
 
 ## Not done
 

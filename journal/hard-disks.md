@@ -1,7 +1,7 @@
 # Hard disks
 
 All figures are simulated, one seed each, on an unchanged disk model: 8 ms per seek and per flush, 180 MB/s, no cache.
-[capacity.md](../docs/capacity.md#simulated-hard-disks) has the commands and the current figures.
+[capacity.md](../docs/reference/capacity.md#simulated-hard-disks) has the commands and the current figures.
 
 ## Repair
 
@@ -73,3 +73,51 @@ Under that load, with full placement runs, reads and uploads take 30 to 40% of e
 
 I suspected the target's eight batches and the disk's pacer. Twice the buffer gave 55 against 57 on two nodes per operator, and the pacer never started.
 The same bytes in objects of 15 MB give 123 MB/s, so the remedy is [packing](packing.md).
+
+## Where the time went
+
+That conclusion was wrong. It rested on rates alone, and a table of the disks' time showed three causes that packing only hid. `measure rebuild` now prints that table.
+The runs use the command of capacity.md with `--study-size 200`. "Full runs" ignores the leader's limit on runs, by a local edit of `set_max_size`, as in an archive whose groups exceed 16 MiB.
+
+**The result is 93, 75 and 81 MB/s for seeds 1 to 3, so the goal of 100 is still missed.** An earlier rule for restarts gave 105, 107 and 90, but was wrong for a capped helper ([below](#what-failed)).
+The "after" columns and the effects of single changes were measured with that rule.
+
+**The limit is 143 MB/s** (calculated). A target needs 93 ms per batch of 16 MiB, a seek and a flush, and uploads need 7% of its time. Helpers could sustain 164: a fifth of
+them rests, and reads and uploads need 21%. A target's 337 MB would take 2.4 s.
+
+| Full runs, seed 1, % of the disks' time in the steady phase | Helpers before | Targets before | Helpers after | Targets after |
+|---|---|---|---|---|
+| Reads: seek; transfer | 14; 16 | 3; 3 | 7; 14 | 3; 4 |
+| Uploads: seek; transfer; flush | 10; 3; 10 | 10; 6; 12 | 4; 3; 5 | 4; 5; 4 |
+| Repair: seek; transfer; flush | 9; 31; 0 | 6; 25; 4 | 9; 36; 0 | 11; 59; 11 |
+| Idle; of the busiest disk | 6; 0 | 32; 28 | 21; 4 | 0; 0 |
+| Steady MB/s | | 46 | | 105 |
+| The three targets' last writes, s | | 8.9, 9.2, 9.4 | | 3.4, 4.1, 4.7 |
+
+Index frames and directory syncs count as the seeks and flushes of their class. Before, the targets waited for saturated helpers: a batch's first byte came after up to 1.5 s, and the rest
+within 0.3 s. Three targets give no 90th percentile, and why the last one is last was not measured.
+
+| Cause | Change | Steady MB/s with all changes but this one (105 with it) |
+|---|---|---|
+| Two gateways had just started, so their history allowed no runs, and each instance cost six flushes | The history bounds runs only while the leader's limit does | 80 |
+| A batch that waits at a helper has a speed of 0, so 63 of 165 were restarted after the other helpers had read them | On a slow disk, a batch counts as at least as fast as its slowest helper's average | 87, and 93 with this final rule |
+| Aligned windows took four seeks per run, and overhung it | A node looks up the neighbouring segment counters in its index, and reads exactly that run: 31 seeks per study in place of 59 | 93 |
+| Beyond the window's 16 groups, a listing of 256 entries gives batches of 216 and 40, each with an index frame | Up to 1,024 entries for small segments | With a reduced window: 103 against 104, and 86 against 92 for the whole rebuild |
+
+The first cause is mostly one of short runs: a real gateway had its history after ten studies. So the earlier figures understated a long-running archive.
+A rebuild lasts 5 s and meets about 20 studies and 4 uploads, so one round varies by about 10 MB/s. The rates count records, which are 4% larger than a quarter of their objects.
+
+### What failed
+
+- The first rule for restarts capped a batch's remaining time at its age. But by then slow chains had lowered every helper's estimate, and a target stayed with a capped operator.
+  The scheduler's model then took 76 to 133 s in all 30 seeds, against under 10 s in 24 of them. A cluster test failed on a busy disk. Over five rounds that rule gave 103, 98 and 92 MB/s, and the final one 87 for seed 2.
+- Requiring four times the final rule's difference in speed gave 70 against 75. Never restarting a batch without a first byte failed the capped operator's test in two of four runs.
+- Hedging a run only after 150 ms gave 110 against 104 when it applied to every small read. Limited to runs on slow operators, so that SSDs keep their hedges, it gave 98, 91 and 88 against 105, 107 and 90.
+- On two nodes per operator, at 92: selecting the least loaded helpers gave 94, twice the buffer 86, and no hedges to rebuilding nodes 88.
+
+### What stands in the way
+
+- Restarts, probably: with the final rule the targets are idle for 11 to 18% of the time, against 0 to 6%. A target cannot tell a queue from a slow helper, unless helpers report that a batch is queued.
+- With the first rule the targets were saturated, and a fifth of their time was repair's own seeks and flushes. Batches above 16 MiB would need a change of the protocol and twice the buffer. Half of these flushes are directory syncs of the small simulated groups.
+- The small cluster reaches 79 MB/s for seed 1, from 27, and the first rule gave 87, 57 and 73. Its most popular studies were stored while the groups held under 4 MB, so they lie in every group, and their seeks take a quarter of the helpers' time.
+- A target tells from its own disk whether its helpers queue. One with an SSD still restarts batches of helpers with hard disks.

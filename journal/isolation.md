@@ -65,6 +65,20 @@ So the limit by role applies at the first frame header, and one pass without all
 list's length and charges the decoded size to the party's quota. Limits per command variant would have needed
 the wire tags in a second place, and bound nothing that this does not.
 
+## A node's limits, as of 0.9.0
+
+A request is authorized before it takes a permit, and gets "busy" beyond these limits. Each is
+shared: one operator or hospital gets at most 75% of it, or 80% of `transfer_memory_bytes` (I17).
+
+| Resource | Limit |
+|---|---|
+| Waits for a newer map | 2,048 for `RepairBatch`, and 2,048 for other requests |
+| Reads and `StatProjections` | A fair queue and `transfer_memory_bytes` per priority |
+| Uploads | The same |
+| `CheckProjection`, `VerifyProjection` and `ConfirmProjections` | 32 |
+| `EraseProjections` and `ConfirmSweep` | 16 |
+| `RepairBatch` | `repair.max_helper_streams` and memory per priority. A twentieth is reserved for the plans that omit each other slot, because a party can make honest helpers call on its behalf |
+
 ## Uploads that break off
 
 Their space was held for two reasons: the lease stayed open for up to 5 minutes, and only the daily sweep asked

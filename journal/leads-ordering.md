@@ -8,7 +8,7 @@ Coravel process receives the same bytes at the same times in both. P2 requires A
 does in the first. Refusing A in both would refuse every overwrite.
 
 The signed date does not separate the runs if the clients differ: the second one's clock may be slow by the time that A waited,
-within the 15 minutes that signatures allow. It does for one client, which [bug 340](bug-340-queued-write.md) uses.
+within the 15 minutes that signatures allow. It does for one client, which [bug 340](bugs/bug-340-queued-write.md) uses.
 
 ## Before `upgrade finalize`: partly fixed
 

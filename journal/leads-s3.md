@@ -9,4 +9,4 @@ Model testers suspected these. Each test fails on 0.3.0.
 | An empty XML body returned before its hash checks, so CreateBucket succeeded with its signed body removed | Every write verifies an empty body, except CopyObject and CreateMultipartUpload, whose headers describe the object | `test_empty_xml_body_is_verified` |
 | A request with `Origin` read the CORS rules before authentication, so anyone could queue catalog queries without a limit | The lookup follows admission. Unauthenticated ones share one queue | `test_unauthenticated_cors_lookups_pass_admission` |
 
-CORS rules under a lost key are part of [bug 21](bug-021-lost-key-locks-out-hospital.md).
+CORS rules under a lost key are part of [bug 21](bugs/bug-021-lost-key-locks-out-hospital.md).

@@ -41,7 +41,8 @@ rejected: a version does not store it, and outages would delay every expiry for 
 
 A loss is a restore, or a rollback report of one of the hospital's gateways. A longer rollback stops the catalog until a restore. A report can arrive after the first scan, so the
 catalog also refuses `Expire` while an open lease of the hospital has not been renewed since the last election. Waiting for expired leases too, as
-the grace period does, was rejected: one crashed gateway would stop all expiry for at least a day without a visible cause.
+the grace period does, was rejected: one crashed gateway would stop all expiry for at least a day without a visible cause. Instead, a change of the rules is
+[acknowledged only once it is settled](lost-locks.md), so no rollback loses it unnoticed.
 
 ## One scanner
 
@@ -60,7 +61,8 @@ Tests need days of seconds. `faketime` would have to move five replicas and the 
 `test_day_duration` changes one constant, as Ceph's `rgw_lc_debug_interval` does, and ceph/s3-tests needs it too.
 
 At first a warning was its only guard. With `0s` on one gateway of two, a rule of 3,650 days deleted a new object within 10 s: any gateway may
-scan, and the catalog checks the due date that the gateway has computed. Now the setting needs loopback catalog addresses. Storing the day's length
+scan, and the catalog checks the due date that the gateway has computed. The second guard, loopback catalog addresses, also passed a production
+cluster behind tunnels. Now the root certificate must have the mark that only `coravel dev up` gives it, so no setting or address decides. Storing the day's length
 with the rules was rejected, because the misconfigured gateway would still shorten the rules that are put through it.
 
 ## Conditional deletions

@@ -38,7 +38,7 @@ a 30 MB object back along the way. A binary from `cargo install --locked --git` 
 | The same delay for an expired certificate | Not built: it would delay a process that has just been renewed. |
 | An administrator's certificate cannot be revoked. `Identity::Admin` has no index, and revocations are part of the frozen format. | Not changed. The runbook states the exposure and the recovery. Restoring an earlier backup did undo a gateway's revocation. |
 | 15 arguments had no text in `--help`, and `--allow-shared-hosts` was not in the manual. | Added. Every option that the manual names exists. |
-| The node's and the gateway's settings stood in two tables each, with different defaults for `capacity_bytes` and `reserve_bytes`. | One table, in docs/configuration.md. |
+| The node's and the gateway's settings stood in two tables each, with different defaults for `capacity_bytes` and `reserve_bytes`. | One table, in docs/reference/configuration.md. |
 
 ### Reformatted input
 

@@ -29,6 +29,20 @@ deletion failed: a node first asks three other operators whether a restore has s
 
 **Cost.** A backup from before level 6 serves no read on three hosts, because the raise is a commit, which a restored catalog makes only with four.
 
+## What each feature level added
+
+| Level | Adds |
+|---|---|
+| 1 | Release 0.2.0. A catalog that 0.1.0 wrote starts here |
+| 2 | Processes report their problems and their certificates' expiry (`ReportHealth`), which `status` shows |
+| 3 | Release 0.3.0: repair in batches and by stripe ranges, backdated mutations, `catalog accept-loss`, and the keeping of restored parts |
+| 4 | Release 0.4.0: a stricter order of mutations and of modification times; previous owners confirm parts; nodes check the catalog's history, and release groups without a checkpoint; followers ping the leader; gateways report writes that a restore lost |
+| 5 | Release 0.5.0: the leader pings its followers; the map stores each replaced host's successor; branches, their positions in acknowledgements, and `RecordRollback`; gateways and nodes ask nodes about restores; signed dates and locks of tags; `AbandonSegments`, and the retention of an expired lease's segments; markers for other clients' signed dates, which a bucket inherits from its deleted predecessor; a discarded part's flag in the grace queue; hashed keys in deletion markers; queued segments; the time of a restore; the groups that a node stores from before one, in the map; each node's mount point |
+| 6 | Release 0.6.0: completions queue their omitted parts; shared dates, new dates for delayed overwrites, and signed dates of parts, uploads, buckets and settings; discarded parts wait for every gateway's report, and survive a restore; salted checksums in archives; the offset of the leader's wall clock; dead rows from before a restore stay |
+| 7 | Release 0.7.0: tickets, with which the leader orders and dates mutations; the catalog's lease, which nodes grant on an `ExchangeHeads` stream |
+| 8 | Release 0.8.0: versions and Object Lock; the event log, and the maintenance and drain of hosts |
+| 9 | Release 0.9.0: lifecycle rules, conditional deletions, erasure and sealed names; the record of removed keys for `object restore`; turns of maintenance |
+
 ## Independent check
 
 A second model compared the deleted and retargeted tests with those of 0.6.0, and ran the real binaries of 0.2.0 to 0.6.0.

@@ -1,7 +1,7 @@
 # Packing or sharding for 5 billion instances
 
 **Problem.** Orthanc stores one object of about 0.4 MB per DICOM instance, so 2 PB can be 5 billion objects. One Raft group ends at about 500 million,
-where a refill outlasts the retained log. Hard disks also rebuild at half of the goal under such a load ([hard-disks.md](hard-disks.md)).
+where a refill outlasts the retained log. Hard disks also rebuilt at half of the goal at the time under such a load ([hard-disks.md](hard-disks.md)).
 
 **Choice: pack the data and the names, and do not shard.** Only that solves both. It is not built.
 
@@ -18,7 +18,7 @@ exponent 0.9. One run per size on tmpfs, on a busy machine: the sizes are exact,
 | Packed data: an object's row names its pack and an offset | 467; 458 | 0.044; 0.022 | 22,000; 17,000 | 0.04; 0.05 |
 | Packed names too: a row maps a 16-byte keyed hash to that position | 91; 73 | 0.044; 0.022 | 30,000; 22,000 | 0.04; 0.03 |
 
-The disks were simulated with the command of [capacity.md](../docs/capacity.md#simulated-hard-disks). A packed study is four objects of 15 MB
+The disks were simulated with the command of [capacity.md](../docs/reference/capacity.md#simulated-hard-disks). A packed study is four objects of 15 MB
 (`--object-size 15000000 --objects 288 --study-size 4`, one seed). That omits the first, unpacked write and the packer's read, so it is an upper bound.
 
 | | Steady rebuild, MB/s per disk | Seeks per study | Study p50, ms |

@@ -3,7 +3,7 @@
 ## Problem
 
 A disk thread filled a buffer of up to 4.5 MiB, and another thread checked and encrypted it when it had left the CPU's cache
-([distance-to-the-goal.md](distance-to-the-goal.md)). Direct I/O also meant that a popular study cost its seeks at every read. An earlier branch read
+([the analysis of 0.8.0](figures-0.9.md#the-analysis-of-080-which-led-to-the-page-cache)). Direct I/O also meant that a popular study cost its seeks at every read. An earlier branch read
 inline if the file system was tmpfs, which helped no real disk.
 
 Costs are CPU-seconds per GB.

@@ -1,6 +1,6 @@
 # Figures from before release 0.3.0
 
-These were the manual's figures, and "current" means that time. [docs/performance.md](../docs/performance.md) has today's.
+These were the manual's figures, and "current" means that time. [docs/reference/performance.md](../docs/reference/performance.md) has today's.
 
 ## Method
 
@@ -53,7 +53,7 @@ With 4 KiB pages:
 
 MinIO's rebuilds were unusually slow in this one run: on other days they gave 0.4 to 0.5 and 1.4 to 1.6 GB/s.
 
-The client is not in this repository. `coravel bench rebuild` ([cli.md](../docs/cli.md#bench-rebuild)) runs the same
+The client is not in this repository. `coravel bench rebuild` ([cli.md](../docs/reference/cli.md#bench-rebuild)) runs the same
 rebuild with its own client. One run with 4 KiB pages restored 0.52 GB/s at a read p99 of 101 ms:
 
 ```sh

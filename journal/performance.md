@@ -1,6 +1,6 @@
 # The main job against its roofline
 
-Current figures are in [docs/performance.md](../docs/performance.md). This page has the search. Unless
+Current figures are in [docs/reference/performance.md](../docs/reference/performance.md). This page has the search. Unless
 stated, objects are 60 MB on tmpfs, with 2 nodes per operator and 4 gateways, and a figure is one run.
 
 | Machine | What it is | Its noise |

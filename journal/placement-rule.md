@@ -24,6 +24,27 @@ It has not run on processes.
 Both replacements rebuilt all groups in rotation, so some segments had four projections until the end. Rebuilding one slot first would idle the other operator's disks and links.
 Instead each treats half of the groups as urgent. In the scheduler's model, a target finishes its half with at least seven eighths of the other half still pending.
 
+## The resulting rules, as of 0.9.0
+
+### Estimates, and restores below level 7
+
+A group **fits** if its recipient stays within `max_fill_percent` of its capacity, or within all of it for a drain or a replacement. The recipient's usage is the greater of its reported
+bytes, with what it has yet to copy, and the estimated size of its groups, unreleased ones included. The part of the group that it already stores needs no space.
+The estimate is too high for small objects, so balancing may also give a node as many groups per byte of capacity as another node of the slot holds, if it has space for their live bytes.
+
+After a restore below feature level 7, and until that is finalized, a node's registration lists the groups that it stores without being their source, up to four times the group count per
+operator. They count as used space, and their host gains no other slot of them. Such a catalog applies these rules, in order, whenever a list changes or a slot
+is balanced, and every 5 s:
+
+| Group | Moves to |
+|---|---|
+| A node lists it with at least one live segment, and at least half of them | That node, if it is in and up and the rest fits, up to twice its share by weight. A drain, mark-out or replacement also prefers it |
+| Its owner's host lists another slot of it | A node on another host that is up, if it fits |
+| Its owner is revoked or above its share | A node that has been healthy for `mark_in_delay`, if it fits. A group without live segments does not wait |
+
+These lists are incomplete. The host of a holder that is down can receive a second slot, a drained holder can move to another slot's host, their segment counts
+go out of date, and plans ignore deleted data on a disk. So finalize level 7 once `status --nodes` shows no unreleased group; from then on a restore adopts the map.
+
 ## The default group count
 
 A pilot had 128 groups for life. The default is now at least 4,096: 24 per node with 166 nodes per operator, so shares differ by 4%. 16,384 would quadruple the reports and listings of a

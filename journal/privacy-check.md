@@ -36,7 +36,7 @@ independently of the repair crate, and they reproduce every captured link in ful
 
 Still weak: against false "unreachable" and "busy" reports, progress is only probabilistic, and was tested
 with one segment. A node that is down during a revocation misses it until it has a map. Masks have no
-forward secrecy. `docs/security.md` had omitted that the keyring and the catalog together reveal ETags,
+forward secrecy. `docs/internals/security.md` had omitted that the keyring and the catalog together reveal ETags,
 user metadata and access keys.
 
 ## Planted faults

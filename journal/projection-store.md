@@ -79,6 +79,105 @@ The model restarts a process without a power loss only if no sync has failed. Th
 bytes that will never be durable, and recovery would adopt them. Direct I/O does not do that; rewriting the adopted records
 would close the gap on other file systems, at the price of overwriting acknowledged data in place.
 
+## The resulting rules, as of 0.9.0
+
+### Memory, recovery and space
+
+A projection is collected whole in aligned memory, and written from there. The records that wait for one
+group share one write and one sync, and become visible after it. On a slow disk a small upload waits 5 to 30 ms for others. An upload never replaces a stored copy. A
+repair is verified against the catalog's digest before it is written, and replaces it.
+
+| | Limit |
+|---|---|
+| Memory of arriving uploads | 256 MiB. Others wait in unnamed files, as does one that is older than 2 s while half is in use. Their key stripes stay in memory |
+| Reading those files back | Four at once, each with twice its size: 34 MB with the default segment size, 1.1 GB with the largest |
+| Preallocation | An eighth of the group's size, up to 32 MiB. A write below 256 KiB is followed by up to 1 MiB of zeros, so that the next ones change no metadata |
+| Records that are not in the index yet | 64 MiB per group, about 512 MiB per disk, and none at a checkpoint |
+| Open extents | 512, with up to two descriptors each |
+
+#### Reads
+
+The index in memory takes 16 bytes per projection, so a lookup needs no I/O. Its key is a keyed 64-bit hash: a
+collision, one in 5e13 operations on a group of 400,000, costs a projection and never gives a wrong answer.
+
+A read verifies the record's prefix, the metadata and each block's checksum. One request covers the metadata
+and up to 4.5 MiB of the requested stripes, while the node's 128 MiB for reading ahead last. A repair batch is
+read in the order of the disk, with one request per run of neighbours. A slow disk spends more memory to save seeks:
+
+| Read | On a slow disk | Memory |
+|---|---|---|
+| A repair's or a scrub's batch | Up to 18 MiB at once, in consecutive requests between which gateways' reads run | 256 MiB, and as much again for gaps between records. Beyond it, batches take short reads |
+| A gateway's, of a record of up to 512 KiB | The second such read in 2 MiB of an extent, within a second, reads all of it for the following ones | 96 MiB |
+
+Blocks that are in the page cache need no request. The thread that sends them copies one message at a time, checks it and encrypts it in place.
+
+| Reader | Uses the cache | Loads it |
+|---|---|---|
+| A gateway's read | yes | If the same read is among the node's last 4,096 misses or so. A first read is direct, so a scan displaces nothing |
+| A repair's helper | yes | no |
+| A scrub, an audit, a verification, a compaction or a recovery | no | no |
+
+Cached bytes that fail a check are evicted, and the read repeats on the device. Only that result counts.
+
+A record that fails a check, or gives an I/O error, is marked as **damaged** in the index. It counts as missing
+until a repair replaces it, or a scrub verifies its digest and writes it again in place. Its intact blocks stay readable. If the repair lacks
+helpers, the node verifies it itself: after 5 s, and then after a delay that doubles up to 10 minutes.
+
+#### Startup and recovery
+
+The node serves at once. It loads each group at its first request or in the background: it syncs the group's
+files, replays the index and scans the extents from the tail. It writes each record beyond the tail again in place, because
+the page cache may hold bytes whose sync has failed. That needs no free space, except on a copy-on-write file system: if that refuses, the
+records count as damaged until a repair or a scrub writes them. If the repair lacks helpers, the node retries the write every 5 s.
+A read error counts as a bad sector only if
+it repeats after `identity` has been read. Otherwise the load fails and is retried, and the group counts as missing meanwhile.
+
+| The scan finds | Result |
+|---|---|
+| An intact record | Adopted. It replaces an earlier copy |
+| A record with a wrong checksum | Adopted as damaged, unless there is another copy |
+| Other blocks that are unreadable or not zeros | Quarantined until a scrub finds the group intact, or the group is released |
+| An index that is absent, or has a bad sector or an invalid frame | The whole group is scanned. Deleted records that were not erased may return until the next sweep |
+| An extent that is absent or too short | Its records are marked as damaged |
+
+In all but the first case the group is reconciled from the start. A power loss in the middle of an index write can
+also cause the whole scan. The group's requests wait for it, about three minutes for 30 GB on a spinning
+disk, and gateways use other operators meanwhile.
+
+A quarantine is scanned again when its group loads and before it ends, and its intact records are adopted. One with an
+unreadable block never ends, and a read of a segment that the group lacks gets "unavailable". It is also scanned every minute for 24 hours.
+
+In a file-level copy the index can be newer than the extents. The node then syncs the copy, reads the first and last block of each
+projection as it reconciles, and starts a scrub. A restart before it has listed every group repeats both.
+
+#### Deletion and space
+
+A deletion is durable in the index when it returns. The erasure follows after a second. If the index is lost in between, the
+record returns until the next sweep, and no object refers to it.
+
+| Dead space | Treatment |
+|---|---|
+| A record below 1 MiB | Overwritten with zeros |
+| A larger record | Its first 12 KiB, which hold the key stripe, are overwritten |
+| An unused range of 1 MiB or more | Becomes a hole |
+| An extent with a fifth and at least 1 MiB unused | Compacted, 8 MiB at a time. A damaged record stays until it is repaired |
+| Any unused block, when less than 5% of the file system is free beyond the reserve | Becomes a hole |
+
+An overwrite does not reach the old blocks on a copy-on-write file system, on an SSD or in a snapshot. Files of
+format 1 are unlinked without one.
+
+| Condition | Effect |
+|---|---|
+| No space, no inode, or `capacity_bytes` reached | Writes get "disk full" and the node reports `Full`. Reads and deletions continue: a group that cannot extend its index removes it, erases the records and writes it again. A repair that replaces a damaged record needs no capacity, and may use the reserve. One in a group with a quarantine may use half of the reserve |
+| `ENOSPC` or `EDQUOT` despite free blocks, as on a thin volume | The node reports `Full` until it can write a new file of 16 MiB, which it tries every second |
+| A dead record cannot be overwritten | The other records are erased, and that one is tried again in each pass |
+| No file descriptor, or an I/O error | The request gets "unavailable" with the cause, never "not found" |
+| A failed write or sync of an extent | That commit fails, and the next starts a new extent |
+| `EIO` in the rewrite of a damaged or quarantined record | It counts as damaged, and is repaired |
+| A failed sync of a directory, a failed write or sync in a recovery, 8 consecutive write errors, or `projections` deleted or replaced | `Failed` until the node restarts: no writes, and no group is reported as complete |
+| A group cannot be loaded because the file system is corrupt, or for a minute because of `EIO` | The same. The other groups stay readable |
+| The write probe takes over 60 s, and for 60 s the device has completed no request, or has held one that is not a read | `Failed` until the probe returns |
+
 ## The first design: a file per projection
 
 All figures are from a 32-core VM that eight other builds shared (load average 25 to 73), with

@@ -221,7 +221,7 @@ the nodes', and glibc's allocator about 7% of the gateway's.
 | `SCHED_IDLE` | 46 | 80 |
 
 The likely cause is that the kernel places a waking thread on an idle CPU, and counts a CPU with only `SCHED_IDLE` threads as idle, but not one at nice 15. Read threads then
-queue behind each other. `SCHED_IDLE` alone [starves repair](bug-031-idle-cpu-class.md). The next design is `SCHED_IDLE` with a foreground watchdog that raises starved threads,
+queue behind each other. `SCHED_IDLE` alone [starves repair](bugs/bug-031-idle-cpu-class.md). The next design is `SCHED_IDLE` with a foreground watchdog that raises starved threads,
 which needs `LimitNICE` in the units.
 
 ### A failure during a rebuild
@@ -235,6 +235,31 @@ which needs `LimitNICE` in the units.
 | A follower is paused, two runs | 122, 157 | 740, 517 |
 | A follower is killed near the rebuild's end | 79 | 206 |
 | The leader is paused, after the rebuild | 440 | 1,252 |
+
+## The resulting rules, as of 0.9.0
+
+### Windows, sources and hedges
+
+Segments are requested in order, up to 64 MiB ahead: 2 MiB, plus 3 MB for each millisecond that a
+fetch is expected to take or that the read has waited, but only while the link's queue is under
+5 ms and, with round trips under 2 ms, while fewer than 16 projections are being read. A slow consumer's requests cover about half a
+second of its own rate. Those that exceed eight seconds of it are cancelled, so it occupies no node.
+
+The sources are the four nodes with the shortest measured fetch times. Every 2 s a fifth is added, to
+measure a node that is not in use. For a second, small segments of one group prefer the same four, so that fewer hard disks read a study. After the healthy nodes come those that recently lacked data, the
+owners of a slot that is moving, and unresponsive nodes, which are probed until they answer. No rank
+excludes a node that a read needs.
+
+| Event | Response |
+|---|---|
+| A source fails or lacks the segment | Another takes over at the current stripe. The last resort is the nodes that held the group when the read started. |
+| A source is 1 MiB behind two others, and is silent for its timeout or needs twice a spare's time | A hedge starts at the current stripe, and the faster of the two is kept. The timeout is the operator's mean time to the first byte, plus four deviations or 10 ms. |
+| Hedges exceed 5% of the bytes read, after a burst of 64 MiB | Only a source that is silent for four timeouts is hedged. Bytes that a replaced source never sent do not count. |
+| A stripe is missing for four timeouts (0.2 to 3 s) | Every other node is tried. A node that lacked the segment is asked again at this interval, since it may have restored it. |
+| A stripe is missing for 1 s | Later ranges are cancelled, because they share its link. |
+| A stripe is missing for `stall_timeout` | The read fails. If its nodes are serving other reads in turn on a slow link, it waits up to ten times as long. |
+| A stripe fails authentication | Other subsets are tried. The wrong block is identified by encoding the authentic stripe, and reported to the catalog and to its node. |
+| Fewer than four projections are readable | The read ends with an error: at once if the nodes refuse connections, and within `stall_timeout` otherwise. |
 
 ## Not done
 

@@ -1,7 +1,7 @@
 # The refused submission
 
 After 48e8120, one submission added versions, locks, sealed names, recovery of lost commits, issuers and a faster data
-path. CI refused it, because two tests failed by chance ([bug 1](bug-001-scrub-pause.md), [bug 2](bug-002-fsync-test.md)).
+path. CI refused it, because two tests failed by chance ([bug 1](bugs/bug-001-scrub-pause.md), [bug 2](bugs/bug-002-fsync-test.md)).
 The customer then asked for correctness alone, on top of 48e8120.
 
 Commit **be71e9e** holds that submission's whole tree, with its journal, and the next commit restores the tree of

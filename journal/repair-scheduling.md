@@ -127,11 +127,95 @@ stripe, B and C in another, A and C in a third) thus stay unrepaired, although e
 | Starved urgent batches are not restarted | the saturated cluster |
 | No delay after "busy" | busy helpers |
 
+## The resulting rules, as of 0.9.0
+
+### Batches, helpers and priority
+
+| A helper's memory | Limit | Beyond it |
+|---|---|---|
+| Messages, up to 816 KiB per batch | 34 MiB, and 18 MiB more for urgent repairs. Both grow with `max_helper_streams` above 512 | It answers "busy" |
+| Read-ahead and receive windows | 90 MiB and 150 batches. A batch gets 6.75 MiB, falling to 3 MiB once 48 MiB are in use, and less from 60 MiB on. Gaps between records can double the read-ahead | The batch reads and receives one message at a time |
+
+#### Batches
+
+A **batch** is one request to one source for segments of one placement group, in commit order, so that
+each helper reads a long run and the target syncs once. Digests and failures are per segment: one
+irreparable segment does not stop the others. The target takes its groups in rotation, those with the fewest running batches first.
+
+| Limit | Value |
+|---|---|
+| A batch | 8.5 MiB and 256 projections, or one larger projection. At most the listed backlog divided by twice `max_in_flight`, so that the last batches end together |
+| A batch for a slow disk | 16 MiB and 256 projections, while eight fit in `max_buffer_bytes` |
+| Batches per target | `max_in_flight`, within `max_buffer_bytes` |
+
+### Choosing helpers
+
+Five slots can help, so one is spare. Chains use one order of slots, and so the same connections, and the
+running chains omit each slot equally often. Every 250 ms the target credits each chain's speed to its
+four helpers and their operators. Only a slow helper is in every slow chain, so no peer's report is
+needed. A speed expires after 30 s without a sample.
+
+| Event | The target |
+|---|---|
+| A node or an operator is below 0.7 of the median speed | omits it, and restarts a batch whose remainder would take twice as long as a restart. After a restart the node counts as slow for 30 s |
+| A previous owner is below 0.7 of a chain's speed | uses chains. It measures them with one batch in 30 s |
+| A helper refuses connections, or sends no frame for `silence_timeout` | excludes it for up to 60 s, probes it every 200 ms, and omits its operator for 5 s. If it was the last helper, its slot becomes the first, which needs no link to the target |
+| A helper is at its limit | gets "busy" at once, waits 10 to 160 ms, and for 100 ms prefers the spare unless that is slow |
+| A helper lacks the projection, or a block of it | excludes it for this segment, and tries that slot's previous owner |
+| A helper refuses the plan, or sends no data for `stall_timeout` | excludes it for these segments, and prefers others for 10 s |
+| The digest is wrong | discards the result, asks its sources to verify their projections, and tries the other subsets. The helper that was in every failing subset is a last resort for 60 s |
+| Fewer than four helpers remain | parks the segment, which then holds no buffer or stream, until a helper answers, the map changes or a backoff of up to 10 s passes |
+
+A hop reports which earlier helper failed, so one pause does not make the whole chain suspect. A report
+may be false. It rules out only that chain for the segment and makes the named helper a last resort, so
+the subset without the reporter is still tried. A report of an unreachable helper lasts until that
+helper answers a probe, and changes the order of the slots. From a segment's fourth attempt on, subset and
+order are random. Every hop drops a batch as soon as its caller has gone.
+
+#### Priority and rate
+
+While two replacement operators rebuild, each treats only half of the groups as urgent. Every segment so has a fifth projection after about half of the rebuild.
+
+Repair runs as class Repair, which yields to reads and uploads on each disk, CPU and link. A node's
+background threads run under `SCHED_IDLE` while it takes part in batches, so a read takes their CPU at once.
+A watchdog checks them every 200 ms, and gives them their normal share in these cases:
+
+| Case | Until |
+|---|---|
+| A batch's target is 2 s behind 1.2 times its minimum rate: 35 MB/s, or what its backlog needs to end within 24 hours of the rebuild's or the process's start, whichever is later | That batch ends |
+| A batch repairs by stripes, or its target runs a release before 0.9.0 | That batch ends |
+| One thread got no CPU time for a whole check, or all waited 30 times as long as they ran | 1 s after the last such check |
+| The process may not leave `SCHED_IDLE` again. It needs `LimitNICE=+15`, as in the packaged unit, or root. The log says so once | It restarts. A lower `max_in_flight` then reduces the delay of reads |
+
+A helper on a busy machine counts as slow. Only spare capacity guarantees 24 hours. The alert
+`RebuildTooSlow` fires when the elapsed time plus the backlog at the last half hour's rate exceeds them.
+
+A segment with only four reachable projections goes first, and ignores `max_bytes_per_second`. A helper
+counts as lost for this once a probe has failed, the catalog reports it down or its disk as failed, or it lacked a block of the
+segment. So does a helper that is behind, above its watermark, for what it acknowledged before the leader last saw it start. Up to four batches of such segments run as class Read, beside the limits above. If one of these four is free, such a
+batch of class Repair restarts as a read when it has received less than half of its bytes after 2 s.
+
+Segments that are unlikely to be restored at present are **demoted**. While other segments are ready, they get one batch of
+class Read if they are urgent, and one of class Repair if they are not and `max_in_flight` is above 2. Otherwise they use any free batch of class Repair, but failed
+segments only while no other batch runs without a rate limit. Urgent segments of stalled groups also use any free batch of class Read.
+
+| Demoted | Until |
+|---|---|
+| A segment that was parked after a source lacked a block, refused it or sent wrong bytes | Another slot is reachable, or `scrub start` retries it |
+| A group of which a batch has received nothing for 2 s. If it is of class Repair and other segments are ready, it is aborted | A batch of the group ends without such a stall |
+
+The scheduler holds only a window of the node's gaps. Each failure is recorded there, with whether a helper refused, lacked a block
+or sent wrong bytes. The status calls a segment with damage in different stripes unverified until its repair ends.
+
+When a helper reaches `stall_timeout`, the urgent segments of all stalled groups that use it are parked, and none counts as unrecoverable.
+Once a batch has waited for half of that time, demoted segments use free capacity only while no batch of class Repair runs, and stalled batches beyond that limit are aborted, newest first. Each batch that
+never waits for a third of `stall_timeout` raises the limit by one. Whenever the limit is reached and every batch waits for `max_bytes_per_second`, it admits one more batch, then two, then four, and so on.
+
 ## Release 0.2 under stress
 
 The tests are in `crates/dev/cluster-tests/tests/stress`. Every figure is from one run of a release binary
 on tmpfs, on 20 cores shared with compilers and other clusters. The load average is given with each in
-the early sections. Current figures are in [docs/repair.md](../docs/repair.md#measurements).
+the early sections. Current figures are in [docs/internals/repair.md](figures-0.9.md#repair).
 
 ### Holding repairs in flight
 

@@ -44,14 +44,55 @@ A cursor names its commit and branch, because a rollback repeats sequence number
 | redb with plain pages | Leaves a sorted list of all patient identifiers on each gateway's disk |
 | **redb over a backend that encrypts each page** | About 130 lines. Any failure replaces the file, since the catalog has its content |
 
-A scan yields keys in random order, so each page of 8,192 would rewrite about as many B-tree pages. It sorts 64 MiB of them first.
-`docs/sealed-names.md` has the figures: a million keys take 5 s without the file and 0.3 s with it.
+## Building an index
+
+Release 0.9 refused a listing that had waited 45 s for the index. Its scan was sequential, and inserted each 64 MiB of sorted keys
+into the whole B-tree, so its writes grew with the square of the key count.
+
+| Option | Verdict |
+|---|---|
+| **No timeout; after 15 s the response starts and continues with whitespace** | Removes the refusal at any size. A late failure aborts the response, since a client takes `<Error>` under 200 for an empty listing |
+| Interim `102` responses | Would keep the real status, but Python's `http.client` skips only `100` |
+| **Four ranges at once, and an external merge sort inside the encrypted file** | Writes each key twice, whatever the count. A restart loses the scan's progress, which 0.9 kept |
+| A checkpoint of another gateway, stored in the cluster | Not built. It needs a writer's election, storage outside the buckets and the erasure of its keys, and a restore can invalidate it |
+
+One bucket of 3 million 40-byte keys, release builds, three alternating starts without an index, on tmpfs and loopback. The machine was a shared 32-core Zen 5
+with a load average of 33 to 56, so the times are upper bounds. The ranges and the sort were not measured separately. All keys were then listed and compared, and 0.9 listed from the new file.
+
+| | 0.9 | Now |
+|---|---|---|
+| To the first listing | 15.3, 13.6, 16.0 s | 9.0, 8.3, 11.0 s |
+| The gateway's CPU time | 13.7, 12.7, 14.7 s | 10.3, 9.8, 10.4 s |
+| Written; the file | 635; 393 MB | 544; 205 MB |
+| Peak memory | 264, 309, 207 MB | 234, 255, 276 MB |
+
+That is 3 s per million keys, or 5 minutes for 100 million (extrapolated). The guess was 1 s. A profile shows 27% in `memcmp` and 30% in the allocator, and under 10% in the cipher:
+each key is an allocation of its own. One arena per run would be the next step.
 
 ## Why it is not the default
 
-Readiness does not wait, no size is refused, and `tests/s3` passes with `seal_new_buckets`. But a gateway without an index must scan before it lists, and
-at the measured rate that exceeds a listing's 45 s from about 9 million keys (extrapolated). After a catalog restore all gateways scan together, and Orthanc
-cannot read meanwhile. A parallel scan, an index that gateways copy from each other, or one that rewinds to the restored commit would remove that.
+The default from feature level 10 was built (7beab208) and checked against these conditions.
+
+| Condition | Result |
+|---|---|
+| Readiness does not wait, and no listing is refused for its size | Holds |
+| The main job and small requests lose at most 5% | Holds, by the table below |
+| `tests/s3` passes with `seal_new_buckets` | Holds: 472 pass. One more failed only because the harness overrode that test's own setting |
+| A program that follows the 0.6.0 documents keeps working | **Fails** |
+| The cluster tests pass | **Fails**: 2 of the 33 that finished in the time allowed, of 152. One expects the plain key in the Trust's status, the other in the catalog's file |
+
+The 0.6.0 runbook takes a lost object's key from the Trust's `status --unrecoverable`, inspects it, and uploads it again or deletes it. With the default,
+the status printed `s3://scans/Hxqy_edT...`, `object inspect` said that the key does not exist, and the DELETE returned 204 and left the lost object.
+A script would report a repair that it has not made. Nothing can make the Trust print the plain key, because hiding it is the feature. So the hospital opts in, and adds
+`object open-names` to that procedure. The default can change in a release that may break it.
+
+Three alternating runs of one release build on a 32-core AMD EPYC with tmpfs. The host was busy during the first pair.
+
+| | Plain | Sealed |
+|---|---|---|
+| 0.3 MB PUT per second | 2,933, 3,472, 3,682 | 3,386, 3,507, 3,581 |
+| 0.3 MB GET per second | 9,087, 10,198, 10,604 | 9,938, 10,501, 10,582 |
+| Loaded rebuild, GB/s | 0.87, 0.97, 1.13 | 0.98, 1.00, 1.14 |
 
 ## Mistakes found on the way
 
@@ -62,3 +103,5 @@ cannot read meanwhile. A parallel scan, an index that gateways copy from each ot
 - A search for a plain key must also look for each byte plus one, the encoding of table keys.
 - Each page of the index file is authenticated alone, so an older copy of a page passes, as in a backup of a running gateway. A listing then returned 285 of 1,200 keys,
   or redb panicked. The file is now verified against redb's checksum tree when it is opened.
+- That check did not cover a page that reverts while the file is open. A test without redb's cache then missed the first key, or redb panicked. The file now remembers
+  8 bytes of each page's nonce, from the verification or the last write. A hash tree would add nothing, since the opening reads every page anyway.

@@ -1,6 +1,6 @@
 # Segment format and sealed metadata
 
-The result is specified in `docs/format.md`. These options were compared by reasoning; only the
+The result is specified in `docs/reference/format.md`. These options were compared by reasoning; only the
 chosen ones were built. Times are from the `stripe` benchmark on a busy machine.
 
 ## The key stripe has a tag

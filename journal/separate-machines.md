@@ -1,6 +1,6 @@
 # Separate machines
 
-Current figures and their method are in [docs/capacity.md](../docs/capacity.md#measured-separate-machines). The first three sections
+Current figures and their method are in [docs/reference/capacity.md](../docs/reference/capacity.md#measured-separate-machines). The first three sections
 are the first series, with 12 storage machines; the second series starts at [Scaling out](#scaling-out). Both are of
 release 0.1.0. The third, on the rewritten data path, starts at [Release 0.3.0](#release-030).
 
@@ -37,7 +37,7 @@ With 12 storage machines, 30 reads of 4 MB and one of 60 MB a second, the first 
 The healthy phases of the last three were invalid: the previous round's rebuild was still running.
 
 The first design limited only bytes. The second and third rows showed that concurrency matters as much,
-so the controller ([docs/repair.md](../docs/repair.md)) also paces the starts of attempts. Their number
+so the controller ([docs/internals/repair.md](../docs/internals/repair.md)) also paces the starts of attempts. Their number
 then follows from the rate, the projection size and the round trip; it was about 8 per target. Lowering
 only the permit count was rejected without a test: small projections need many attempts. Alternating runs,
 with about 1,700 reads during each rebuild and 600 before it:
@@ -179,7 +179,7 @@ a follower. Writes stalled for 4.7 and 6.9 s, since a checkpoint's fsync blocks 
 checkpoint aside was rejected without a test, because redb has one writer. A leader now hands over after 1 s without
 applying a committed entry: one stall of 1.6 s. The regression test occupies the blocking threads; it has no slow disk.
 
-The repeat of the fault list on cf2a677 is in docs/capacity.md. I interrupted the scrub after it by restarting nodes:
+The repeat of the fault list on cf2a677 is in docs/reference/capacity.md. I interrupted the scrub after it by restarting nodes:
 eight of twelve had finished, with 0 of 8,264 projections damaged. With `fstat` in place of the projection's `fsync`,
 a power loss on the storage machines left acknowledged objects unreadable, and the checker failed.
 
@@ -197,7 +197,7 @@ a power loss on the storage machines left acknowledged objects unreadable, and t
 | A round | Load for 30 to 45 s, SIGKILL to one operator's nodes, and `operator replace` a second later, with empty nodes on the same machines. It ends when `status` reports the last segment |
 
 Settings are the defaults. Each row is one round. No round had the limit on
-[background disk I/O](../docs/node.md), and the smaller clusters also lacked a change that raises the rate of paced targets;
+[background disk I/O](../docs/internals/node.md), and the smaller clusters also lacked a change that raises the rate of paced targets;
 the tables above have every round.
 
 ### Summary: Rebuild under load
@@ -258,7 +258,7 @@ With 948 machines, the full load and `max_in_flight = 160`, all 158 nodes of a s
 
 ## Release 0.3.0
 
-The method is in docs/capacity.md. Three clusters of 34 machines ran side by side on different hosts, so compare
+The method is in docs/reference/capacity.md. Three clusters of 34 machines ran side by side on different hosts, so compare
 rounds within a row. Figures are MB/s per node, one round each unless several are listed.
 
 ### What each change gained
@@ -371,7 +371,7 @@ Each figure is one round. No request failed. A p99 of the large objects rests on
 - **On this network reads have a longer tail than in release 0.2.0**, also without a rebuild. The cause is not known.
 - **At 150 IOPS the targets' disks are full of syncs.** Half of their operations are journal writes and flushes. A group has
   only 19 to 29 MB here, so creating its files weighs far more than in a real rebuild.
-- **With small objects, reads are slow until each node has begun to [pace](../docs/disk.md#scheduler) repair.** From about 15 s after
+- **With small objects, reads are slow until each node has begun to [pace](../docs/internals/store.md#disk-scheduler) repair.** From about 15 s after
   the replacement, the p99 was 74, 59 and 42 ms.
 - **With an operator stopped, repairs are urgent**, and four batches per target run as reads, without the delay window.
 
@@ -401,13 +401,13 @@ a request that starts more than 256 KiB from the end of the previous one.
 
 All 24 nodes lost power twice, 7 s apart, while 72 clients uploaded objects of 0.3 and 20 MB. **All 19,458 acknowledged objects
 read back correctly**, and the 5,342 that got 503 were absent. The simulated power loss drops unsynced pages and file system
-metadata, but keeps direct writes and tears no block; the [simulated disk](../docs/disk.md#simulated-disk) tests those.
+metadata, but keeps direct writes and tears no block; the [simulated disk](../docs/internals/simulation.md#the-model) tests those.
 
 Before that, with every operator replaced at least once and two of them stopped, all 1,040 objects of the rebuilds read back correctly.
 
 ### Faults
 
-This run was on release 0.1.0. Twelve storage machines were deployed as in [deployment.md](../docs/deployment.md), with every private key of a
+This run was on release 0.1.0. Twelve storage machines were deployed as in [deployment.md](../docs/guides/installation.md), with every private key of a
 certificate generated where it is used. Packets had 1,500 bytes and the round trip was 18 ms. In one run of
 `coravel-history record` with 16 clients, 12,627 reads and 4,906 acknowledged writes had **no violation**.
 
@@ -431,7 +431,9 @@ keeps renames once any file is synced, so it does not test directory syncs.
 **Question.** Does this code sustain 70 MB/s per node for several minutes under the design load, through a helper's pause and a power loss? One machine cannot answer it:
 its memory holds seconds of a rebuild, its nodes share CPUs and a page cache, and it cannot lose power. The smallest cluster that answers it has one node per operator.
 
-**Answer: yes.** [capacity.md](../docs/capacity.md#measured-separate-machines) has the round of b2f39b00, on hosts of CPU family 25 with up to 0.8 cores of steal time per node. Its first half ran at 78 MB/s.
+**Answer: yes.** On 15 machines, b2f39b00 restored 21.3 GB in 237 s, or 90 MB/s per node, through a helper's pause of 30 s and another's kill. No request failed, and reads of 4 MB took 31 ms, with a p99 of 96.
+In a short round under four times the load, all six nodes lost power for 3 s: reads got 503 for 3.3 s, and every acknowledged object was read back afterwards.
+[where-the-time-goes.md](where-the-time-goes.md) has the same code with 996 nodes. The long round ran on hosts of CPU family 25 with up to 0.8 cores of steal time per node. Its first half ran at 78 MB/s.
 An earlier round of 8db4ca56 on other hosts, with the same faults and a change that was later reverted, restored 19.4 GB at 144 MB/s without a failed request; its objects were not read back.
 The hosts therefore matter more than any recent change, and the tunnel uses three times the CPU time of a node.
 

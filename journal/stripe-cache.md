@@ -1,7 +1,7 @@
 # The gateway's cache of stripes
 
 At 1 Gbit/s a 60 MB study needs 480 ms on the hospital's link, whatever the cluster does. Only a local copy is faster.
-[The manual](../docs/cache.md) describes the result.
+[The manual](../docs/guides/cache.md) describes the result.
 
 | Question | Chosen | Rejected |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 `thousand_nodes_rebuild_an_operator_and_restart` starts 996 nodes and stores 2,000 objects of 1 MB on
 tmpfs. One gateway gets 83 reads and 17 writes a second on a fixed schedule; latency counts from the
-scheduled time. Current figures are in [docs/repair.md](../docs/repair.md#measurements).
+scheduled time. Current figures are in [docs/internals/repair.md](figures-0.9.md#repair).
 The table below is from the first run that passed, on 20 cores that also ran a compiler, the
 test of 20,000 repairs and the saturation test (load average 96 to 286).
 

@@ -233,6 +233,51 @@ Each of these made a test fail: no issuer check; the issuer taken from outside t
 identity check by the dialer; no credit check; a doubled record limit; no unasked `Pong`; no allowance for a
 late timer; and an off-by-one in the bound for direct decryption.
 
+## The resulting rules, as of 0.9.0
+
+### Pools
+
+A dialer pools connections by identity, address and class. Only bulk uploads use the upload class. A pool starts with one connection, which small
+streams share. A *bulk* stream (a large projection or a repair batch) takes the oldest idle connection, or else
+shares the least used one: it never waits for a handshake. A pool that has no idle connection and carries more
+than 8 MiB a second adds one, up to 32. No pool grows while the process has 4,096 connections, or half of its
+open-file limit. An added connection closes after a minute without streams, and the first after an hour.
+
+### Reading and liveness
+
+When a bulk stream is alone on a dialed connection, its consumer reads the socket and sends the credits, and
+unread bytes stay in the kernel. In the read class, arriving packets then wake no thread unless the consumer waits for them (`SO_RCVLOWAT`). The connection's own task resumes reading when another stream opens, or 100 ms
+after the consumer's last read. A slow consumer therefore stops only its own stream.
+
+#### Liveness
+
+Each end of a stream has a silence timeout, 10 s by default. Any byte on the connection restarts it.
+
+| Event | Action |
+|---|---|
+| Silence for a fifth of a stream's timeout, or 2 s if that is less | Send `Ping` |
+| `Ping` received | Send `Pong` |
+| 512 bytes or more received, and nothing sent for 100 ms | Send `Pong`: the peer's `Ping` may be queued behind its data |
+| `Ping` unanswered for the rest of the timeout | The stream fails with `PeerSilent`; the connection stays |
+| An `Open` followed by 400 ms of silence | Send `Ping`, even if the stream has ended |
+| `Ping` unanswered for 800 ms | New streams wait for this connection or a newly dialed one, whichever answers first |
+| A timer runs over 250 ms late | This process was paused: the wait for `Pong` restarts |
+
+Upload and background threads can wait for CPU time. A read thread therefore checks their connections every 100 ms, and sends
+`Pong` on each that has unread input and has sent nothing since the previous check.
+
+A connection without streams sends no frames. TCP keepalive probes it after 2 minutes.
+
+### Priority on links
+
+Reads go before uploads, and uploads before repair:
+
+| Queue | Mechanism |
+|---|---|
+| The sender's own interface | While packets of a class wait there, later classes start no chunk. Uploads keep a fifth of the link. No chunk waits longer than 200 ms, and a message of up to 8 KiB never waits |
+| Anywhere on the path | Each background connection with a round trip above 0.5 ms has a window that shrinks while its round trip is more than 5 ms above its minimum, and grows otherwise. The kernel enforces it as a pacing rate. The smallest window holds two packets, and yields at least 4 MB/s without a queue; the largest is no limit. A window doubles every two round trips until it meets a queue. A new connection starts at the recent rate of the process's others, up to 64 MB/s |
+| A gateway's inbound link | Some reads start with a `Ping`. The delay common to the last three tells the gateway whether to request further segments |
+
 ## Not measured
 
 SCHED_IDLE against nice 19 (`lower_thread_priority` is the one place to change), physical links with a real round

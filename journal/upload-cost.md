@@ -68,3 +68,21 @@ the load, where few uploads overlap.
 | Keep no plaintext, and always finish on four nodes | Saves about 0.5, but a reset of the gateway's connections would fail every running upload |
 | Write each batch to the file while it is cached | Saves under 1 on tmpfs, by estimate, but needs small writes on a disk. A slow upload would hold its group's tail |
 | Smaller batches | Each message costs a wakeup on both ends ([writes.md](writes.md#data-message-size)) |
+
+## The retained plaintext, and the socket's runtime
+
+**Problem.** In a closed loop, the copy to the retained stripes took 0.54 CPU-s per GB, while a node's non-temporal copy took 0.10. A gateway's read threads also woke
+200 to 400 times per upload of 60 MB, because the client's socket stayed registered with their runtime.
+
+CPU-s per GB, 60 MB objects, 32 Zen 3 vCPUs, tmpfs. The closed loop is 300 uploads by 32 clients, in three alternating runs. The open loop is 15 uploads a second for 6 s, in **one run**.
+
+| | Closed loop | Open loop |
+|---|---|---|
+| Release 0.9.0 | 5.86, 5.98, 6.01 | 5.76 |
+| The registration follows the task, with [the other changes](where-an-upload-spends-its-time.md) | 6.06, 6.03, 5.95 | 5.34 |
+| **That, and non-temporal stores into the stripes** | 5.74, 5.79, 5.75 | 5.45 |
+| That, and one upload thread per node | 5.86, 5.78, 5.65 | 5.29 |
+
+The stores gain 0.27 where 32 uploads compete for the caches, and may cost 0.1 where few do. The registration halves the gateway's context switches, and shows a gain only in the open loop.
+This machine was faster than the one on which release 0.9.0 took 6.26, so the gain of 4% alone does not reach 0.9 times MinIO.
+Removing the registration during a fast upload gained nothing more, and was not kept. MD5 still takes 1.5 in the open loop.

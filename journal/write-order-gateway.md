@@ -83,7 +83,7 @@ Admitting fewer transfers would move the stall to the start of the body, and was
   0.6.0 acknowledged such a write without effect.
 - It stays open after a refusal only if a retry is likely: after a lookup, a map change or a closed lease. Otherwise each write of a busy key would wait for the previous commit.
 - A commit's start, against which the catalog discounts released owners, is the ticket's position. The map version of the first segment was tried first, and brought back
-  [bug 74](bug-074-regained-group.md). The later position is safe because old acknowledgements are confirmed after the ticket.
+  [bug 74](bugs/bug-074-regained-group.md). The later position is safe because old acknowledgements are confirmed after the ticket.
 
 ## The recovery record
 

@@ -108,6 +108,118 @@ ranks versions, and remains unbuilt.
 - A mutation's start was to be the oldest map version of its segments. That brought back bug 74, so it is the ticket's position.
 - Renewal was expected to save the test that pauses a gateway for over 5 s. A paused gateway renews nothing; renewal only helps slow writes and copies.
 
+## The resulting rules, as of 0.9.0
+
+### Order, dates and versions
+
+The leader assigns each mutation's order (I11). After a request's last byte, or a copy's header, the gateway gets a
+**ticket**: the leader's branch and a unique catalog time in microseconds. That takes no log entry and no quorum.
+The mutation carries the ticket and a **fence**:
+
+    fence = ticket - max(0, age - 200 ms)
+
+The age runs from the request's arrival to the ticket's receipt, on the gateway's monotonic clock. Every version, part, tag set,
+upload, setting, bucket and delete marker stores the ticket of the mutation that wrote it.
+
+| Case, in order of evaluation | Outcome |
+|---|---|
+| The mutation is of another catalog incarnation | `WrongIncarnation` |
+| The lease is not open | `LeaseClosed` |
+| The request ID has an outcome | That outcome, a refusal included |
+| It has no ticket, or one of another branch | `StaleTicket`. The gateway gets another ticket, for the same arrival |
+| The bucket is absent | `NoSuchBucket` |
+| The bucket's predecessor of the same name was deleted at or after the fence | `Conflict` |
+| The precondition does not hold at present | `PreconditionFailed` |
+| It would discard something that its client signed later | `SignedTooEarly` |
+| It would discard something whose ticket is at or after the fence | `Conflict` |
+| Otherwise | Takes effect |
+
+So an abandoned request cannot undo a write that was sent over 200 ms after its arrival, and no mutation succeeds without effect.
+Rows from before feature level 7 count as written at `upgrade finalize`. Logs of earlier levels replay under their own rules,
+which are in `apply/rules.rs` and `apply/index_order.rs`.
+
+A delete marker is kept until every lease that was open at the deletion has closed, and for at least
+`tombstone_retention`. On a key with no object and no marker, a fence as old as a trimmed marker's ticket
+gets `Conflict`. A repeated `CreateBucket` and the removal of a setting leave markers too. `DeleteObjects` deletes all its keys or none.
+
+A repeated `CompleteUpload` with the same upload and parts succeeds without effect while its object
+is current, and gets `NoSuchUpload` afterwards.
+
+Each segment of a commit needs acknowledgements from five current owners with their registered disk
+incarnations (I10). One does not count if its node is revoked, or was released from the group after the mutation's **start**,
+the commit index that came with its ticket. An unreleased previous owner can acknowledge a part's segment in `CompleteUpload`.
+
+#### Ticket queue
+
+Concurrent writers of one key would refuse each other if they committed out of ticket order. So a ticket names what its mutation
+can discard, and the leader logs a mutation only after each lower ticket that covers it has closed.
+
+| A ticket for | Delays |
+|---|---|
+| Keys | Writes, deletions, completions and tag changes of those keys |
+| A part | That part |
+| An upload | Its parts, its completion and its abort |
+| A setting | That setting |
+| A bucket | Its creation and deletion, and its settings, new uploads and parts |
+
+A ticket closes when its mutation is logged, when its gateway releases it, or 5 s after its last renewal. A gateway can renew it up to an age of 30 s.
+A mutation that rests on a lookup keeps its ticket after a refusal, and repeats the lookup at the head of the queue.
+One that has waited for 2 s gets `QueueTimeout`, keeps its position, and is sent again unless it delays other requests.
+
+The queue is in the leader's memory, and safety does not depend on it: a mutation with a closed ticket is decided by its fence.
+A hospital's open tickets cover at most 131,072 keys. Further tickets delay nothing.
+
+#### Dates
+
+The **date clock** is the median of the voters' wall clocks, which every replica samples once a second. Two wrong clocks of five have no effect.
+It never steps back: while ahead of the median it runs at half speed, and only a lead of over a day is discarded.
+
+- A manifest seals the date that came with its ticket. The leader dates the mutation again when it logs it.
+- A version's `Last-Modified` is the latest of those two and the date of the key's last version, unless that is over a day ahead.
+  The row stores it as an unsigned offset from the sealed date, so a catalog can postdate a version but cannot backdate it.
+- The reply to a read has the date clock from before the read, or the date of the oldest mutation that may still commit. So no version
+  that the read missed has an earlier date. A follower uses a date that it got from the leader within 3 s.
+- A version in the same second as the key's last one has a **shared date**. It also has a **weak date** if its sealed date precedes
+  that version's date, if that date is weak, or if a branch has started since.
+
+#### Signed dates
+
+A request can wait where no gateway observes it, as in a proxy's queue. The dates that one client signs still order its own requests.
+A client is a 32-bit hash of its access key, its address and the first word of its `User-Agent`.
+
+- `SignedTooEarly` refuses a mutation if a stored date of its client is after its own date plus its transfer time plus 0.5 s,
+  rounded up to a second. A stored date after the mutation's `max_unix_s` is from a clock that has been corrected, and is ignored.
+- An object, a part or a delete marker stores the latest date of the last client that changed it or its tags. Another client's change
+  moves that date to a marker, unless it is over 30 minutes older. A bucket that is created again inherits the markers of the deleted one.
+  If either is sealed, those match no key. The new one then refuses what a client signed before its last change of any key of the old one.
+- A replacement that keeps the tags is compared with the client's date from before its latest consecutive changes of the tags.
+- An upload stores the date of its creation. Markers store each client's latest date for a bucket's name and for a setting,
+  whose change also dates its bucket.
+
+#### Versions
+
+A version's **name** is its S3 version ID: null, or the ticket of its write and the random ID that its manifest seals.
+Its **position** orders it among those of its key, and is the ticket of its write or of its last promotion by `object restore`.
+
+| Mutation | Must follow, by fence and by signed date |
+|---|---|
+| A write, a delete marker, a promotion | The key's last change |
+| A change of a lock or of a noncurrent version's tags; a removal | The version's position, and its last such change. Also the key's last change, if it selects the null or the latest version, or removes the latest |
+| A change of the bucket's versioning or default retention; the bucket's deletion | The last such change |
+
+### Stalls of the gateway
+
+The gateway supplies the connection's state and the arrival through `run_for_requester`; without it the fence is the ticket.
+The arrival is the kernel's time of the last byte. After a stall the rest of a request may have waited in a proxy, so the arrival stays at the stall's start until the response:
+
+| Stall | Condition |
+|---|---|
+| Unread bytes | The newest is over 200 ms old. |
+| A pause of the process for over 200 ms, or no read of the socket for over 500 ms | A third of the receive buffer is full, so the sender may have been blocked. An upload's buffer has at least 1 MiB. |
+| A pause of over 1 s, as of a VM | Bytes arrive within 200 ms of its end. |
+
+A successful write, object read or listing has the catalog's date as its `Date`. An error has the gateway's, against which signatures are checked.
+
 ## Independent check
 
 A second model compared the changed tests with those of 0.6.0, and checked the argument of each limit of P2. It repeated the runs against MinIO (2025-01-20, one process),

@@ -76,6 +76,10 @@ While one operator is lost, each segment needs all five other owners. A pause of
 The probe uses the connection and threads of reads, so a node that is short of CPU time or has a slow disk answers it. The write leaves only while four owners keep up, which excludes the gateway's
 own link as the cause, and only on a segment's first attempt.
 
+That applied to at most eight stored segments, because storing more again, one by one, could take longer than the pause. An upload now leaves at any count, stores up to eight segments
+at a time, and stops as soon as the node confirms them. In `recovery paused-large-upload`, with 64 segments of 256 KiB, a long pause delayed it by 4.1 to 4.4 s before (three seeds), and by 0.93 to 1.16 s now (ten seeds).
+A pause of 0.7 s delays it by no more than that. No bound holds for every size: the node's share of the upload has to move, unless its unconfirmed acknowledgements count.
+
 ## The order of overlapping writes
 
 Version 0.1.0 ordered writes by their start, the catalog position read when the request arrived. A slow PUT got
@@ -122,7 +126,7 @@ counts only if it was known by 100 ms after that.
 
 `TCP_INFO` gives the age of the last segment in the socket. It was not used, because the end of a body that is larger than
 the socket's buffer waits in the proxy, and arrives fresh after the pause. A heartbeat detects the pause instead, and a
-connection's bytes are dated at its start until the gateway has waited [long enough](bug-612-gap-after-pause.md) on the empty socket.
+connection's bytes are dated at its start until the gateway has waited [long enough](bugs/bug-612-gap-after-pause.md) on the empty socket.
 
 Through HAProxy 2.6 in HTTP mode, 12 of 12 kinds of mutation undid the newer write before, and none does now. The cost
 was at first a 503 for a write that overlaps another of its key and takes over 100 ms from its last byte. Without retries, over
@@ -162,6 +166,34 @@ described the fault.
 
 Not covered: a delay in the proxy or the network alone, and a backlog that drains slowly without a gap of 0.5 s.
 Both look like a slow client.
+
+## The resulting rules, as of 0.9.0
+
+### Runs, probes and retries
+
+A segment's group is random, but consecutive segments of up to 2 MiB share one, up to 16 MiB or 64 segments, so that a hard disk
+reads a study with few seeks. Such a run is at most a quarter of the median group, a 128th of any writable node's free space, and a 32nd of the
+small segments that the gateway has written since its start. A small or nearly full cluster therefore fills evenly.
+
+| Event | Response |
+|---|---|
+| One owner is slow or paused | The write proceeds at the pace of the fifth. The sixth transfer gets 10 s more, or ends at once if its backlog exceeds the write's memory; after that the node restores the projection itself. |
+| A node is known to be down or full | Groups with six healthy owners are preferred, then groups with five. |
+| No group has five usable owners | The excluded owners of the best group are probed until they are silent for 1.5 s, or for 15 s on a full link. The write is refused if two probes fail. The catalog's hints alone never refuse a write. |
+| The quorum depends on a silent owner, as during another operator's outage | After 0.2 s without progress the owner is probed. If it stays silent for 0.4 s and another group has five healthy owners, the segment is stored there, as are up to eight earlier ones that only this owner could confirm. |
+| A segment loses two owners | It is encoded again under a new ID and key stripe in another group, up to four times in a row without progress. If a node denied it, the gateway first waits for the current map. If memory was too short to keep its plaintext, it is first finished on the other four and read back. |
+| Owners change or the lease closes before the commit | The affected segments are read back and stored again under new IDs. A gateway that was cut off from the catalog for longer than `grace_period` answers 503. |
+| An acknowledgement is over 20 ms old at the commit | The node is asked again. If it no longer has the projection or does not answer, and fewer than five remain, the segment is stored again. |
+| The `Requester` has disconnected | Nothing is committed. |
+| The commit's outcome is unknown | It is repeated under the same request ID for about 20 s, then reported as unknown. |
+
+Deletions, tag changes and the creation or abortion of an upload first probe until five operators
+answer. Completing an upload confirms five projections of each part's segments, on owners or previous owners,
+at its start and again before each commit.
+
+Segment IDs come from an upload lease. The client renews it every 10 s, replaces it after 5 minutes (an hour if unused)
+or 20,000 requests, and closes it when its last write ends. With each renewal it reports the segments that no write will commit,
+which nodes then free.
 
 ## Not done
 

@@ -124,8 +124,8 @@ tests:
           - exp_labels: {operator: alpha, standby: omega, severity: critical}
             exp_annotations:
               summary: "alpha has been lost for 31m 0s. If it will not return with its disks, run: coravel operator replace alpha --with omega"
-              runbook: runbook.md#operator
+              runbook: docs/operations/operator.md
           - exp_labels: {operator: beta, severity: critical}
             exp_annotations:
               summary: "beta has been lost for 31m 0s. No standby is up with the space for its slot."
-              runbook: runbook.md#operator
+              runbook: docs/operations/operator.md

@@ -1,4 +1,4 @@
-"""Runs each script in cases/. Those in KNOWN_ISSUES are rows of the README, and are expected to fail.
+"""Runs each script in cases/. Those in KNOWN_ISSUES are in docs/known-issues.md, and are expected to fail.
 
 A script takes the binary's path, and exits with 1 if its bug shows, 0 if not, 2 if its set-up fails, and 77 if
 the machine lacks a capability that it names. Only the last is a skip: a crash or a timeout fails, in a known issue too.

@@ -40,9 +40,12 @@ class Round:
 class Layout:
     hosts: list[str]
     nodes_per_operator: int
+    nodes_per_machine: int
+    hospital_count: int
     groups_per_node: int
     round_count: int
     gb_per_node: float
+    tiny_size: int
     base_port: int
     listens_on_host_address: bool
 
@@ -51,10 +54,12 @@ class Layout:
         return Layout(**json.loads((bundle / LAYOUT_FILE_NAME).read_text()))
 
     def list_machines(self, role: Role | None = None) -> list[Machine]:
-        storage_count = SLOT_COUNT * self.nodes_per_operator
+        if self.nodes_per_operator % self.nodes_per_machine:
+            raise ValueError(f"{self.nodes_per_operator=} is not a multiple of {self.nodes_per_machine=}")
+        storage_count = SLOT_COUNT * self.nodes_per_operator // self.nodes_per_machine
         gateway_count = len(self.hosts) - 1 - CATALOG_COUNT - storage_count
-        if gateway_count < 1:
-            min_count = CATALOG_COUNT + storage_count + 2
+        if gateway_count < self.hospital_count:
+            min_count = 1 + CATALOG_COUNT + self.hospital_count + storage_count
             raise ValueError(f"hosts has {len(self.hosts)} entries, expected at least {min_count}")
         counts: dict[Role, int] = {
             "admin": 1,
@@ -79,15 +84,23 @@ class Layout:
         return holders + [(round_.standby, round_.replaced_slot, []) for round_ in self.list_rounds()]
 
     def list_services(self, machine: Machine) -> list[str]:
-        """Returns the machine's processes. A storage machine's are named after their operators."""
+        """Returns the machine's processes. A storage machine's are named OPERATOR-NUMBER."""
         if machine.role == "storage":
-            return [name for name, slot, _ in self.list_operators() if slot == machine.slot]
+            operators = [name for name, slot, _ in self.list_operators() if slot == machine.slot]
+            return [service for name in operators for service in self.list_nodes(name)]
         return [] if machine.role == "admin" else [machine.role]
+
+    def list_nodes(self, operator: str) -> list[str]:
+        """Returns the services of `operator` on one of its machines."""
+        return [f"{operator}-{number}" for number in range(self.nodes_per_machine)]
 
     def get_ports(self, machine: Machine, service: str) -> tuple[int, int]:
         """Returns the port that the process serves, and that of its metrics."""
         port = self.base_port + 2 * self.list_services(machine).index(service)
         return port, port + 1
+
+    def get_probe_port(self) -> int:
+        return self.base_port + 4 * self.nodes_per_machine
 
     def get_local_ip(self, machine: Machine) -> str:
         """Returns the address of the listeners that only the machine itself uses."""

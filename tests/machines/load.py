@@ -5,6 +5,7 @@ import os
 import subprocess
 import zlib
 from dataclasses import dataclass, replace
+from itertools import groupby
 from pathlib import Path
 
 from layout import LARGE_SIZE, SMALL_SIZE, Layout
@@ -26,14 +27,26 @@ class ObjectRange:
         return (self.end - self.start) * self.size
 
 
-def get_large_objects(layout: Layout) -> ObjectRange:
-    """Each gateway reads its own hospital's buckets, as each hospital has its own popular files."""
+def get_large_objects(layout: Layout, gateway_index: int) -> ObjectRange:
+    """Each gateway has its own buckets, and so its own popular files."""
     total_count = 4 * layout.gb_per_node * 1e9 * layout.nodes_per_operator / LARGE_SIZE
-    return ObjectRange("large", LARGE_SIZE, 0, math.ceil(total_count / len(layout.list_machines("gateway"))))
+    count = math.ceil(total_count / len(layout.list_machines("gateway")))
+    return ObjectRange(f"large{gateway_index}", LARGE_SIZE, 0, count)
 
 
-def get_small_objects(layout: Layout) -> ObjectRange:
-    return ObjectRange("small", SMALL_SIZE, 0, min(4 * get_large_objects(layout).end, MAX_SMALL_OBJECT_COUNT))
+def get_small_objects(layout: Layout, gateway_index: int) -> ObjectRange:
+    count = min(4 * get_large_objects(layout, gateway_index).end, MAX_SMALL_OBJECT_COUNT)
+    return ObjectRange(f"small{gateway_index}", SMALL_SIZE, 0, count)
+
+
+def get_tiny_objects(layout: Layout, gateway_index: int) -> ObjectRange:
+    return ObjectRange(f"tiny{gateway_index}", layout.tiny_size, 0, 1)
+
+
+def merge_indexes(objects: ObjectRange, indexes: list[int]) -> list[ObjectRange]:
+    """Returns the fewest ranges in the bucket of `objects` that cover exactly `indexes`."""
+    runs = (list(run) for _, run in groupby(enumerate(sorted(indexes)), lambda pair: pair[1] - pair[0]))
+    return [replace(objects, start=run[0][1], end=run[-1][1] + 1) for run in runs]
 
 
 @dataclass(frozen=True)
@@ -41,6 +54,7 @@ class LoadClient:
     binary: Path
     endpoint: str
     access_key: dict[str, str]
+    log_path: Path
 
     def start_load(self, mode: str, objects: ObjectRange, rate: float = 0) -> "subprocess.Popen[str]":
         environment = {
@@ -59,7 +73,9 @@ class LoadClient:
             "rate": rate,
         }
         command = [str(self.binary), "bench", "load", mode, *(f"--{name}={value}" for name, value in values.items())]
-        return subprocess.Popen(command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        with self.log_path.open("ab") as log:
+            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": log}
+            return subprocess.Popen(command, env=environment, text=True, **pipes)
 
     def count_failures(self, mode: str, objects: ObjectRange, retry_count: int = 0) -> tuple[int, int]:
         """Visits each object. Returns how many requests failed, and how many objects failed in every attempt."""

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import sys
 import urllib.request
 from pathlib import Path
 from typing import Any
@@ -20,9 +21,10 @@ class Member:
         self.bundle, self.work_directory, self.output_directory = bundle, work_directory, output_directory
         self.binary, self.layout = bundle / "coravel", Layout.load(bundle)
         self.machine = self.layout.list_machines()[index]
-        role = "node" if self.machine.role == "storage" else self.machine.role
+        self.server_role = "node" if self.machine.role == "storage" else self.machine.role
         services = self.layout.list_services(self.machine)
-        self.servers = {service: Server(self.binary, role, work_directory / service) for service in services}
+        self.servers = {name: Server((self.binary, self.server_role), work_directory / name) for name in services}
+        self.sampler = Server((sys.executable, Path(__file__).with_name("sampling.py")), work_directory / "sampler")
         self.local_ip = self.layout.get_local_ip(self.machine)
 
     def get_metrics_address(self, service: str) -> str:
@@ -35,7 +37,7 @@ class Member:
 
     def format_config(self, service: str, settings: list[str]) -> str:
         """Each of `settings` is a line of TOML with a dotted key that starts with a role."""
-        role, host = self.servers[service].role, self.machine.host
+        role, host = self.server_role, self.machine.host
         port = self.layout.get_ports(self.machine, service)[0]
         is_local = role == "gateway" or self.layout.listens_on_host_address
         values: dict[str, Any] = {
@@ -67,11 +69,15 @@ class Member:
                     self.bundle / f"machines/{self.machine.index}/{service}", server.directory / "keys"
                 )
                 server.config_path.write_text(self.format_config(service, settings))
-                if server.role == "catalog":
+                if self.server_role == "catalog":
                     run_coravel(self.binary, "catalog", "init", "--config", server.config_path)
                 os.sync()
             if not (server.directory / LOST_MARKER_NAME).exists():
-                server.start_process(self.output_directory / f"{service}.log")
+                server.start_process()
+        self.sampler.config_path.write_text(
+            "".join(f'{service} = "{self.get_metrics_address(service)}"\n' for service in self.servers)
+        )
+        self.sampler.start_process()
 
     def lose_server(self, service: str) -> None:
         """Kills the process, so that `start_servers` does not restart it."""
@@ -87,10 +93,13 @@ class Member:
         return dict(json.loads(self.run_admin_command("status", "--json")))
 
     def create_client(self) -> LoadClient:
-        """Returns a client of this machine's gateway, with a new access key."""
-        command = ("access-key", "create", "--read=*", "--write=*", "--config", self.servers["gateway"].config_path)
+        """Returns a client of this machine's gateway. The first call creates its access key."""
+        path = self.work_directory / "access-key.json"
+        if not path.exists():
+            options = ("--read=*", "--write=*", "--config", self.servers["gateway"].config_path)
+            path.write_text(run_coravel(self.binary, "access-key", "create", *options))
         endpoint = f"http://{self.local_ip}:{self.layout.get_ports(self.machine, 'gateway')[0]}"
-        return LoadClient(self.binary, endpoint, json.loads(run_coravel(self.binary, *command)))
+        return LoadClient(self.binary, endpoint, json.loads(path.read_text()), self.work_directory / "load.log")
 
 
 def copy_private_directory(source: Path, destination: Path) -> None:

@@ -1,5 +1,6 @@
-"""Creates the keys and certificates of a measurement on separate machines. docs/separate-machines.md has the method.
+"""Creates the keys and certificates of a measurement on separate machines.
 
+docs/internals/separate-machines.md has the method.
 Every machine gets the whole bundle, with every party's private key, so use it only for test data.
 """
 
@@ -32,7 +33,7 @@ def enrol_parties(binary: Path, bundle: Path, layout: Layout, directory: Path) -
     """An enrolment needs a catalog, so a temporary one runs here. The step `form` repeats it on the real one."""
     with socket.create_server(("127.0.0.1", 0)) as probe:
         address = f"127.0.0.1:{probe.getsockname()[1]}"
-    catalog, trust, admin_config = Server(binary, "catalog", directory), bundle / "trust", directory / "admin.toml"
+    catalog, trust, admin_config = Server((binary, "catalog"), directory), bundle / "trust", directory / "admin.toml"
     addresses = f"catalog_addresses = {{ 0 = '{address}' }}\n"
     admin_config.write_text(f"credentials_dir = '{trust}/admin'\nroot_dir = '{trust}/root'\n{addresses}")
     section = f"[catalog]\ndata_dir = 'data'\nlisten_address = '{address}'\n"
@@ -41,31 +42,38 @@ def enrol_parties(binary: Path, bundle: Path, layout: Layout, directory: Path) -
         binary, "certificate", "issue", "catalog", 0, "--authority", trust / "root", "--dir", directory / "keys"
     )
     run_coravel(binary, "catalog", "init", "--config", catalog.config_path)
-    catalog.start_process(directory / "log")
+    catalog.start_process()
     try:
         for name, _, options in layout.list_operators():
             enrol_party(binary, bundle, admin_config, "operator", name, options)
-        for gateway in layout.list_machines("gateway"):
-            enrol_party(binary, bundle, admin_config, "hospital", f"hospital{gateway.role_index}", [])
+        for number in range(layout.hospital_count):
+            enrol_party(binary, bundle, admin_config, "hospital", f"hospital{number}", [])
+            directory = bundle / f"keyrings/{number}"
+            directory.mkdir(parents=True)
+            keyring = ("--file", directory / "keyring")
+            run_coravel(binary, "keyring", "create", *keyring)
+            run_coravel(binary, "keyring", "backup", *keyring, "--output", directory / "backup", "--allow-local-copy")
     finally:
         catalog.send_signal(signal.SIGKILL)
         wait_until(lambda: not catalog.find_pid(), "the end of the temporary catalog", ENROLMENT_TIMEOUT_SECONDS)
 
 
 def certify_machine(binary: Path, bundle: Path, layout: Layout, machine: Machine) -> None:
-    """Each gateway is a hospital of its own."""
+    """The gateways are assigned to the hospitals in rotation."""
+    gateway_index, hospital = divmod(machine.role_index, layout.hospital_count)
     for service in layout.list_services(machine):
         directory = bundle / f"machines/{machine.index}/{service}"
-        kind, index, authority = {
-            "catalog": ("catalog", machine.role_index, "trust/root"),
-            "gateway": ("gateway", 0, f"parties/hospital{machine.role_index}"),
-            "storage": ("node", machine.role_index // SLOT_COUNT, f"parties/{service}"),
-        }[machine.role]
+        if machine.role == "storage":
+            operator, number = service.split("-")
+            index = machine.role_index // SLOT_COUNT * layout.nodes_per_machine + int(number)
+            kind, authority = "node", f"parties/{operator}"
+        elif machine.role == "gateway":
+            kind, index, authority = "gateway", gateway_index, f"parties/hospital{hospital}"
+        else:
+            kind, index, authority = "catalog", machine.role_index, "trust/root"
         run_coravel(binary, "certificate", "issue", kind, index, "--authority", bundle / authority, "--dir", directory)
         if machine.role == "gateway":
-            keyring = ("--file", directory / "keyring")
-            run_coravel(binary, "keyring", "create", *keyring)
-            run_coravel(binary, "keyring", "backup", *keyring, "--output", directory / "backup", "--allow-local-copy")
+            shutil.copytree(bundle / f"keyrings/{hospital}", directory, dirs_exist_ok=True)
 
 
 def main() -> None:
@@ -75,10 +83,13 @@ def main() -> None:
     add("--bundle", type=Path, required=True, help="the directory to create")
     add("--hosts", nargs="+", required=True, help="the administration machine, 5 catalog hosts, gateways, storage")
     add("--nodes-per-operator", type=int, required=True)
+    add("--nodes-per-machine", type=int, default=1, help="of one operator")
+    add("--hospital-count", type=int, default=1, help="at most one per gateway")
     add("--groups-per-node", type=int, default=100)
     add("--round-count", type=int, choices=range(1, SLOT_COUNT - 1), default=2)
     add("--gb-per-node", type=float, default=3.0)
-    add("--base-port", type=int, default=7000, help="the first of four on each machine")
+    add("--tiny-size", type=int, default=300_000, help="bytes in each object of `tiny_write_rate`")
+    add("--base-port", type=int, default=7000, help="each machine uses 4 per node, and one more")
     add("--listen-on-host-address", dest="listens_on_host_address", action="store_true", help="for loopback hosts")
     values = vars(parser.parse_args())
     source, bundle = values.pop("binary"), values.pop("bundle").resolve()

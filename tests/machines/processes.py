@@ -39,15 +39,18 @@ def run_coravel(binary: Path, *arguments: object) -> str:
 
 @dataclass(frozen=True)
 class Server:
-    """A process whose configuration, data and PID file are in `directory`."""
+    """A process whose configuration, data, log and PID file are in `directory`."""
 
-    binary: Path
-    role: str
+    program: tuple[str | Path, ...]
     directory: Path
 
     @property
     def config_path(self) -> Path:
         return self.directory / "config.toml"
+
+    @property
+    def log_path(self) -> Path:
+        return self.directory / "log"
 
     def find_pid(self) -> int | None:
         """The recorded PID counts only while its command line names this server's configuration."""
@@ -57,12 +60,12 @@ class Server:
                 return pid
         return None
 
-    def start_process(self, log_path: Path) -> None:
+    def start_process(self) -> None:
         """Does nothing if the process runs."""
         if self.find_pid():
             return
-        command = [self.binary, self.role, "--config", self.config_path]
-        with log_path.open("ab") as log:
+        with self.log_path.open("ab") as log:
+            command = [*self.program, "--config", self.config_path]
             process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0)
         (self.directory / "pid").write_text(str(process.pid))
 

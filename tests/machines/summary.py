@@ -1,139 +1,211 @@
-"""Prints the figures of each round, from a directory with every machine's output. MB and GB are decimal."""
+"""Prints one line of JSON for each measured step, from a directory with every machine's output.
+
+MB and GB are decimal. Times are seconds from the loss of the operator, or from the start of the step.
+"""
 
 import json
 import math
 import sys
-from bisect import bisect_right
+from collections import Counter
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
-from statistics import mean
-from typing import Any
+from statistics import median
 
 from layout import LARGE_SIZE
-from sampling import Sample
+from records import Interval, MachineHistory, Record, Series, count_messages, load_histories
+from utilization import (
+    compute_idle_share,
+    compute_limits,
+    compute_percentile,
+    compute_time_shares,
+    list_percentiles,
+    list_servers,
+    sum_increases,
+    summarize_utilization,
+)
 
-Record = dict[str, Any]
-Interval = tuple[float, float]
-STEP_SECONDS = 0.25
 FIRST_SECONDS = 5
+GAUGE_DELAY_SECONDS = 2
+STRAGGLER_COUNT = 5
+PHASE_PERCENTS = (50, 90, 100)
+RESTORED_BYTES = "repair_restored_bytes_total"
 
 
-def compute_percentile(values: list[float], percent: int) -> float:
-    return sorted(values)[max(math.ceil(len(values) * percent / 100) - 1, 0)] if values else math.nan
+@dataclass(frozen=True)
+class TargetProgress:
+    machine: MachineHistory
+    size: float
+    first_attempt_time: float
+    first_byte_time: float
+    end_time: float
 
 
-def interpolate_value(samples: list[Sample], name: str, time: float) -> float:
-    if not samples:
-        return 0
-    index = bisect_right(samples, time, key=lambda sample: sample["time"])
-    before, after = samples[max(index - 1, 0)], samples[min(index, len(samples) - 1)]
-    weight = (time - before["time"]) / (after["time"] - before["time"]) if after["time"] > before["time"] else 0
-    return (1 - weight) * before.get(name, 0) + weight * after.get(name, 0)
+def select_role(machines: list[MachineHistory], role: str) -> list[MachineHistory]:
+    return [machine for machine in machines if machine.role == role]
 
 
-def list_rates(machines: list[Record], name: str, interval: Interval) -> list[float]:
-    values = ([interpolate_value(machine["samples"], name, time) for time in interval] for machine in machines)
-    return [(last - first) / (interval[1] - interval[0]) for first, last in values]
-
-
-def summarize_requests(gateways: list[Record], kind: str, interval: Interval) -> Record:
-    """Covers the requests that were scheduled in `interval`."""
-    latencies = [ms for gateway in gateways for time, _, ms in gateway[kind] if interval[0] <= time < interval[1]]
+def summarize_requests(results: list[Record], interval: Interval) -> Record:
+    """Covers the requests that were scheduled in `interval`. A failure counts as an infinite latency."""
+    latencies: dict[str, list[float]] = {}
+    for result in results:
+        for kind, requests in result["requests"].items():
+            latencies.setdefault(kind, []).extend(ms for time, _, ms in requests if interval[0] <= time < interval[1])
     return {
-        "count": len(latencies),
-        "failed": sum(map(math.isinf, latencies)),
-        "p50_ms": compute_percentile(latencies, 50),
-        "p99_ms": compute_percentile(latencies, 99),
+        kind: {
+            "count": len(values),
+            "failed": sum(map(math.isinf, values)),
+            "p50_ms": compute_percentile(values, 50),
+            "p99_ms": compute_percentile(values, 99),
+        }
+        for kind, values in latencies.items()
     }
 
 
-def summarize_cores(machines: list[Record], interval: Interval) -> Record:
-    """Gives the mean and the maximum for Coravel, the whole machine, and what its host withheld."""
-    names = {"process": "process_cpu_seconds_total", "machine": "busy_seconds", "steal": "steal_seconds"}
-    rates = {label: list_rates(machines, name, interval) for label, name in names.items()}
-    peak_bytes = max(
-        item.get("process_resident_memory_bytes", 0) for machine in machines for item in machine["samples"]
+def measure_progress(machine: MachineHistory, series: Series, interval: Interval) -> TargetProgress:
+    """A target ends with the last byte that it restores before it reports no backlog, which can take it a second."""
+    start_time, end_time = interval[0], interval[1] + GAUGE_DELAY_SECONDS
+
+    def count_bytes(time: float) -> float:
+        return series.compute_increase(RESTORED_BYTES, (start_time, time))
+
+    def find_time(name: str, is_reached: Callable[[float, float], bool]) -> float:
+        values = series.list_values(name, (start_time, end_time))
+        return next((time for time, value in values if is_reached(time, value)), end_time)
+
+    half_size = count_bytes(end_time) / 2
+    size = count_bytes(find_time("repair_pending_bytes", lambda time, size: not size and count_bytes(time) > half_size))
+    return TargetProgress(
+        machine,
+        size,
+        first_attempt_time=find_time("repair_batches_total", lambda _, count: count > 0),
+        first_byte_time=find_time("repair_received_bytes_total", lambda _, size: size > 0),
+        end_time=min(find_time(RESTORED_BYTES, lambda time, _: count_bytes(time) >= size), interval[1]),
     )
-    cores = {label: [round(mean(values), 2), round(max(values), 2)] for label, values in rates.items()}
-    return cores | {"peak_rss_mb": round(peak_bytes / 1e6)}
 
 
-def summarize_round(record: Record) -> Record:
+def describe_straggler(target: TargetProgress, targets: list[TargetProgress], start_time: float) -> Record:
+    """Ratios are to the median target."""
+    machine = target.machine
+    description = {
+        "machine": machine.index,
+        "end": round(target.end_time - start_time, 1),
+        "size_ratio": round(target.size / (median(other.size for other in targets) or 1), 2),
+        "idle_percent": round(100 * compute_idle_share(machine, (start_time, target.end_time))),
+        "steal_percent": round(100 * compute_time_shares(machine, (start_time, target.end_time))["steal"]),
+    }
+    for name in ("link_rate", "disk_write_rate", "md5_rate") if "probe" in machine.results else ():
+        rates = [other.machine.results["probe"][name] for other in targets if "probe" in other.machine.results]
+        description[f"{name}_ratio"] = round(machine.results["probe"][name] / median(rates), 2)
+    return description
+
+
+def count_outcomes(servers: list[Series], interval: Interval) -> Counter[str]:
+    counts: Counter[str] = Counter()
+    for series in servers:
+        for name in (name for name in series.columns if name.startswith("repair_attempts_total")):
+            counts[name.partition("=")[2].rstrip("}")] += round(series.compute_increase(name, interval))
+    return +counts
+
+
+def summarize_round(machines: list[MachineHistory], name: str, admin: Record) -> Record:
     """The rate counts a quarter of the acknowledged bytes, from the loss to the status that shows the last segment."""
-    groups: dict[str, list[Record]] = {}
-    for machine in record["machines"]:
-        is_target = machine["slot"] == record["round"]["replaced_slot"]
-        groups.setdefault("target" if is_target else machine["role"], []).append(machine)
-    gateways, targets = groups["gateway"], groups["target"]
-    rebuild = start, end = record["loss_time"], record["end_time"]
-    write_ends = [time + ms / 1e3 for gateway in gateways for time, _, ms in gateway["writes"] if math.isfinite(ms)]
-    lost_bytes = (
-        sum(gateway["stored_bytes"] for gateway in gateways) + LARGE_SIZE * sum(time < start for time in write_ends)
-    ) / 4
-
-    def sum_targets(name: str, time: float) -> float:
-        return sum(interpolate_value(target["samples"], name, time) for target in targets)
-
-    times = [start + STEP_SECONDS * step for step in range(math.ceil((end - start) / STEP_SECONDS))]
-    final_bytes = sum_targets("repair_restored_bytes_total", end + 1)
-    tail_start = next(
-        (item for item in times if sum_targets("repair_restored_bytes_total", item) >= 0.95 * final_bytes), end
-    )
-    target_rates = list_rates(targets, "repair_restored_bytes_total", (start, (start + end) / 2))
+    slots = [round_["replaced_slot"] for round_ in admin["rounds"]]
+    groups = {
+        "targets": [machine for machine in machines if machine.slot in slots],
+        "helpers": [machine for machine in select_role(machines, "storage") if machine.slot not in slots],
+        "gateways": select_role(machines, "gateway"),
+        "catalog": select_role(machines, "catalog"),
+    }
+    rebuild = start, end = admin["loss_time"], admin["end_time"]
+    loads = [gateway.results[name] for gateway in groups["gateways"] if name in gateway.results]
+    write_count = sum(time + ms / 1e3 < start for load in loads for time, _, ms in load["requests"].get("writes", []))
+    lost_bytes = len(slots) * (sum(load["stored_bytes"] for load in loads) + LARGE_SIZE * write_count) / 4
+    targets = [
+        measure_progress(machine, series, rebuild)
+        for machine in groups["targets"]
+        for series in list_servers([machine], "standby")
+    ]
+    targets.sort(key=lambda target: target.end_time)
+    until_90_percent = start, compute_percentile((target.end_time for target in targets), 90)
     intervals = {
-        "healthy": (record["healthy_time"], start),
+        "healthy": (admin["healthy_time"], start),
         "first_5s": (start, start + FIRST_SECONDS),
         "rebuild": rebuild,
-    }
-    summary = {
-        "round": record["round"]["index"],
-        "missing_machines": record["missing_machines"],
-        "is_complete": record["status"] is not None,
+    } | ({"pause": admin["pause_interval"]} if admin["pause_interval"] else {})
+    tenths = [start + (end - start) * tenth / 10 for tenth in range(11)]
+    return {
+        "is_complete": admin["is_complete"],
+        "interrupted_machines": [
+            machine.index for machine in select_role(machines, "storage") if name not in machine.results
+        ],
+        "missing_machines": sorted(set(range(admin["machine_count"])) - {machine.index for machine in machines}),
         "lost_gb": round(lost_bytes / 1e9, 1),
         "seconds": round(end - start, 1),
+        "limit_seconds": compute_limits(groups["targets"], groups["helpers"], rebuild),
         "gb_per_second": round(lost_bytes / (end - start) / 1e9, 3),
-        "mb_per_second_per_node": round(lost_bytes / (end - start) / record["nodes_per_operator"] / 1e6, 1),
-        "tail_time_ratio": round((end - tail_start) / (end - start), 3),
-        "received_to_lost_ratio": round(sum_targets("repair_received_bytes_total", end) / lost_bytes, 3),
-        "pending_percent_by_tenth": [
-            round(100 * sum_targets("repair_pending_bytes", start + (end - start) * item / 10) / lost_bytes)
-            for item in range(1, 10)
+        "mb_per_second_per_node": round(lost_bytes / (end - start) / len(targets) / 1e6, 1),
+        "gb_per_second_by_tenth": [
+            round(sum_increases(groups["targets"], RESTORED_BYTES, (first, last)) / (last - first) / 1e9, 2)
+            for first, last in pairwise(tenths)
         ],
-        "first_half_target_mb_per_second": [
-            round(compute_percentile(target_rates, item) / 1e6) for item in (0, 10, 50, 90, 100)
-        ],
-        "map_mb": round(
-            sum(list_rates(groups["catalog"], "catalog_map_sent_bytes_total", rebuild)) * (end - start) / 1e6
+        "replacement_seconds": round(admin["replacement_time"] - start, 1),
+        "phases": {
+            phase: list_percentiles((getattr(target, f"{phase}_time") - start for target in targets), PHASE_PERCENTS)
+            for phase in ("first_attempt", "first_byte", "end")
+        },
+        "stragglers": [describe_straggler(target, targets, start) for target in targets[-STRAGGLER_COUNT:]],
+        "attempts": count_outcomes(list_servers(groups["targets"]), rebuild),
+        "received_to_lost_ratio": round(
+            sum_increases(groups["targets"], "repair_received_bytes_total", rebuild) / lost_bytes, 3
         ),
-        "paced_helper_count": sum(
-            any(item.get("disk_background_rate_limit") for item in helper["samples"]) for helper in groups["storage"]
-        ),
-        "written_bytes": LARGE_SIZE * len(write_ends),
-        "cores": {role: summarize_cores(machines, rebuild) for role, machines in groups.items()},
+        "load_client_cores": list_percentiles(load["client_cpu_seconds"] / admin["load_seconds"] for load in loads),
+        "utilization": {role: summarize_utilization(group, until_90_percent) for role, group in groups.items()},
+        "requests": {label: summarize_requests(loads, interval) for label, interval in intervals.items()},
     }
-    for kind in ("small_reads", "large_reads", "writes"):
-        summary[kind] = {name: summarize_requests(gateways, kind, interval) for name, interval in intervals.items()}
-    summary["worst_gateway_p99_ms"] = sorted(
-        summarize_requests([item], "small_reads", rebuild)["p99_ms"] for item in gateways
-    )[-3:]
-    if pause := record["pause_interval"]:
-        counts = [sum_targets("repair_attempts_in_flight", item) for item in times if pause[0] <= item < pause[1]]
-        summary["in_flight_during_pause"] = [round(compute_percentile(counts or [0], item)) for item in (0, 50, 100)]
-        summary["gb_per_second_during_pause"] = round(
-            sum(list_rates(targets, "repair_restored_bytes_total", pause)) / 1e9, 3
-        )
-    return summary
 
 
-def merge_records(records: list[Record]) -> Record:
-    """A machine that lost power during the round has no record, so the sums of samples omit item."""
-    [admin] = [record for record in records if record["role"] == "admin"]
-    missing_indexes = set(range(admin["machine_count"])) - {record["index"] for record in records}
-    machines = [record for record in records if record.get("samples")]
-    return admin | {"machines": machines, "missing_machines": sorted(missing_indexes)}
+def summarize_stages(machines: list[MachineHistory], name: str, admin: Record) -> Iterator[Record]:
+    loads = [gateway.results[name] for gateway in select_role(machines, "gateway") if name in gateway.results]
+    start_time = admin["start_time"]
+    for stage in admin["stages"]:
+        interval = start_time, start_time + stage["seconds"]
+        start_time = interval[1]
+        roles = ("storage", "gateway", "catalog")
+        utilization = {role: summarize_utilization(select_role(machines, role), interval) for role in roles}
+        yield stage | {"requests": summarize_requests(loads, interval), "utilization": utilization}
+
+
+def summarize_visit(results: list[Record]) -> Record:
+    durations = (result["end_time"] - result["start_time"] for result in results)
+    names = ("size_bytes", "failed_request_count", "failed_object_count")
+    totals = {name: sum(result[name] for result in results) for name in names}
+    return totals | {"gateway_count": len(results), "seconds": list_percentiles(durations, PHASE_PERCENTS)}
+
+
+def summarize_steps(machines: list[MachineHistory]) -> Iterator[Record]:
+    def list_results(role: str, name: str) -> list[Record]:
+        return [machine.results[name] for machine in select_role(machines, role) if name in machine.results]
+
+    messages = (message for machine in machines for message in machine.messages)
+    load_errors = (message for machine in machines for message in machine.load_errors)
+    yield {"step": "logs", "messages": count_messages(messages), "load_errors": count_messages(load_errors)}
+    for role in ("storage", "gateway"):
+        if probes := list_results(role, "probe"):
+            units = {name: 1e6 if name.endswith("_rate") else 1 for name in probes[0]}
+            values = {name: list_percentiles(probe[name] / unit for probe in probes) for name, unit in units.items()}
+            yield {"step": "probe", "role": role} | values
+    for name in ("preload", "verify"):
+        if results := list_results("gateway", name):
+            yield {"step": name} | summarize_visit(results)
+    for name, result in select_role(machines, "admin")[0].results.items():
+        if name.startswith("round"):
+            yield {"step": name} | summarize_round(machines, name, result)
+        elif name.startswith("load"):
+            yield from ({"step": name} | summary for summary in summarize_stages(machines, name, result))
 
 
 if __name__ == "__main__":
-    paths = list(Path(sys.argv[1]).rglob("round*.json"))
-    for name in sorted({path.name for path in paths}):
-        records = [json.loads(path.read_text()) for path in paths if path.name == name]
-        print(json.dumps(summarize_round(merge_records(records))))
+    for summary in summarize_steps(load_histories(Path(sys.argv[1]))):
+        print(json.dumps(summary))

@@ -13,16 +13,17 @@ from member import Member
 from rounds import PAUSE_DELAY_SECONDS
 
 DIRECTORY = Path(__file__).parent
-MACHINE_COUNT = 13
-# Of slot 2, which no round replaces or pauses.
-RESTARTED_INDEX = 9
+MACHINE_COUNT = 14
+# A helper of slot 2, which no round replaces or pauses, and the target of round 1.
+RESTARTED_INDEXES = [10, 12]
 
 
 def test_rounds_rebuild_every_object_through_a_pause_and_a_restart(tmp_path):
     network, bundle = f"127.{random.randrange(1, 255)}.{random.randrange(256)}", tmp_path / "bundle"
     run_command(
         *(sys.executable, DIRECTORY / "prepare_bundle.py", "--binary", BINARY, "--bundle", bundle),
-        *("--nodes-per-operator", 1, "--groups-per-node", 16, "--gb-per-node", 0.03, "--base-port", 5600),
+        *("--nodes-per-operator", 2, "--nodes-per-machine", 2, "--groups-per-node", 8),
+        *("--gb-per-node", 0.03, "--base-port", 5600),
         *("--listen-on-host-address", "--hosts", *(f"{network}.{index + 1}" for index in range(MACHINE_COUNT))),
     )
 
@@ -40,22 +41,28 @@ def test_rounds_rebuild_every_object_through_a_pause_and_a_restart(tmp_path):
         assert [process.wait() for process in processes] == [0] * len(processes)
 
     try:
+        finish_step(start_step("probe", f"--start-time={time.time() + 5}", "--seconds=3"))
         # At this rate each rebuild is still running when its fault starts.
         finish_step(start_step("start", "--set=node.repair.max_bytes_per_second=8000000"))
         for step in ["form", "preload", "settle"]:
             finish_step(start_step(step))
         options = ["--healthy-seconds=2", "--rebuild-seconds=45", "--load-ratio=0.5"]
-        finish_step(start_step("round", 0, f"--start-time={time.time() + 3}", "--pause-seconds=3", *options))
+        faults = ["--pause-seconds=3", "--leader-loss-seconds=8"]
+        finish_step(start_step("round", 0, f"--start-time={time.time() + 3}", *faults, *options))
         finish_step(start_step("settle"))
 
         processes = start_step("round", 1, f"--start-time={time.time() + 3}", *options)
         time.sleep(11)
-        server = Member(bundle, RESTARTED_INDEX, tmp_path / f"work/{RESTARTED_INDEX}", tmp_path).servers["op2"]
-        processes.pop(RESTARTED_INDEX).kill()
-        server.send_signal(signal.SIGKILL)
-        wait_until(lambda: not server.find_pid(), "the end of the node")
+        for index in reversed(RESTARTED_INDEXES):
+            processes.pop(index).kill()
+            member = Member(bundle, index, tmp_path / f"work/{index}", tmp_path)
+            for server in [*member.servers.values(), member.sampler]:
+                server.send_signal(signal.SIGKILL)
+                wait_until(lambda server=server: not server.find_pid(), "the end of the process")
         time.sleep(1)
-        finish_step(start_step("start", indexes=[RESTARTED_INDEX]) + processes)
+        finish_step(start_step("start", indexes=RESTARTED_INDEXES) + processes)
+        stages = ["seconds=3,hot_read_rate=1", "seconds=3,tiny_write_rate=5"]
+        finish_step(start_step("load", *stages, f"--start-time={time.time() + 3}"))
         for step in ["settle", "stop-two-operators", "verify"]:
             finish_step(start_step(step))
     finally:
@@ -63,8 +70,13 @@ def test_rounds_rebuild_every_object_through_a_pause_and_a_restart(tmp_path):
 
     lines = run_command(sys.executable, DIRECTORY / "summary.py", tmp_path / "output").splitlines()
     summaries = [json.loads(line) for line in lines]
-    assert [summary["missing_machines"] for summary in summaries] == [[], [RESTARTED_INDEX]]
-    assert summaries[0]["seconds"] > PAUSE_DELAY_SECONDS
-    for summary in summaries:
+    rounds = [summary for summary in summaries if summary["step"].startswith("round")]
+    assert [summary["interrupted_machines"] for summary in rounds] == [[], RESTARTED_INDEXES]
+    assert rounds[0]["seconds"] > PAUSE_DELAY_SECONDS
+    for summary in rounds:
         assert summary["is_complete"] and summary["mb_per_second_per_node"] > 0, summary
-        assert summary["small_reads"]["healthy"]["failed"] == 0, summary
+        assert summary["requests"]["healthy"]["small_reads"]["failed"] == 0, summary
+        assert 0 < summary["phases"]["first_byte"][-1] <= summary["phases"]["end"][-1], summary
+        assert 0 < max(summary["limit_seconds"].values()) < summary["seconds"], summary
+        assert abs(sum(summary["utilization"]["helpers"]["core_percent"].values()) - 100) < 1, summary
+    assert summaries[-1]["requests"]["tiny_writes"]["count"] > 0, summaries[-1]

@@ -1,4 +1,4 @@
-"""A cluster that is installed as docs/deployment.md says."""
+"""A cluster that is installed as the pages of docs/guides say."""
 
 import json
 from typing import Any
@@ -9,7 +9,7 @@ from botocore.config import Config
 from cluster import run_command, wait_until
 from load import BUCKET
 from machines import Machine, Network
-from manual import DEPLOYMENT
+from manual import get_block
 
 OPERATOR_NAMES = ["alpha", "beta", "gamma", "delta", "epsilon", "zeta"]
 METRICS_PORTS = {"catalog": 9700, "gateway": 9701, "node": 9800}
@@ -29,16 +29,16 @@ class Installation:
         self.network = network
         self.trust = network.add_machine("admin.trust.example")
         self.trust.environment["CORAVEL_ADMIN_CONFIG"] = str(self.trust.get_path("trust/admin.toml"))
-        self.trust.run_script(DEPLOYMENT.get_block("The Trust", "trust init"))
+        self.trust.run_script(get_block("guides/trust", "trust init"))
         self.catalogs = [self.prepare_catalog_host(index) for index in range(5)]
         for index, machine in enumerate(self.catalogs):
-            machine.run_script(DEPLOYMENT.get_block("The Trust", "catalog init", {"catalog0": f"catalog{index}"}))
+            machine.run_script(get_block("guides/trust", "catalog init", {"catalog0": f"catalog{index}"}))
         self.wait_for_replicas()
 
         self.stores: dict[str, Machine] = {}
         for slot, name in enumerate(OPERATOR_NAMES):
             self.add_operator(name, slot)
-        self.trust.run_script(DEPLOYMENT.get_block("The Trust", "place-groups", {"16384": "64"}))
+        self.trust.run_script(get_block("guides/trust", "place-groups", {"16384": "64"}))
 
         self.gateways = [network.add_machine(f"gateway{index}.hospital.example") for index in range(2)]
         self.certificate_file, self.key_file = network.directory / "s3.pem", network.directory / "s3-key.pem"
@@ -49,32 +49,32 @@ class Installation:
             *("-out", self.certificate_file, "-keyout", self.key_file),
         )
         self.enrol_party(self.gateways[0], "hospital", "north", "")
-        self.gateways[0].run_script(DEPLOYMENT.get_block("A hospital", "keyring create", BACKUP_OPTION))
+        self.gateways[0].run_script(get_block("guides/hospital", "keyring create", BACKUP_OPTION))
         for index, machine in enumerate(self.gateways):
             self.join_gateway(machine, index)
-        self.access_key = json.loads(self.gateways[0].run_script(DEPLOYMENT.get_block("A hospital", "access-key")))
+        self.access_key = json.loads(self.gateways[0].run_script(get_block("guides/hospital", "access-key")))
         self.create_client().create_bucket(Bucket=BUCKET)
 
     def prepare_catalog_host(self, index: int) -> Machine:
         """Return a new machine that has the Trust's answer to its request."""
         machine = self.network.add_machine(f"catalog{index}.trust.example")
         names = {"catalog0": f"catalog{index}", "catalog 0": f"catalog {index}"}
-        machine.run_script(DEPLOYMENT.get_block("The Trust", "certificate request", names))
+        machine.run_script(get_block("guides/trust", "certificate request", names))
         self.trust.fetch_file(machine, f"catalog{index}.request")
-        self.trust.run_script(DEPLOYMENT.get_block("The Trust", "certificate issue", names))
+        self.trust.run_script(get_block("guides/trust", "certificate issue", names))
         machine.fetch_file(self.trust, f"catalog{index}.pem")
         return machine
 
     def enrol_party(self, machine: Machine, kind: str, name: str, options: str) -> None:
         """Certify the party whose administration machine is `machine`, and start its issuer."""
-        heading = "A hospital" if kind == "hospital" else "An operator"
+        page = "guides/hospital" if kind == "hospital" else "guides/operator"
         names = {"alpha": name, "north": name, " --slot 0": "", f"admin.{kind}.example": machine.name}
-        machine.run_script(DEPLOYMENT.get_block(heading, "certificate request", names))
+        machine.run_script(get_block(page, "certificate request", names))
         self.trust.fetch_file(machine, f"{name}.request")
-        lines = DEPLOYMENT.get_block("The Trust", "operator enrol", names).splitlines()
+        lines = get_block("guides/trust", "operator enrol", names).splitlines()
         self.trust.run_script(next(f"{line} {options}" for line in lines if f"{kind} enrol" in line))
         machine.fetch_file(self.trust, f"{name}.pem")
-        machine.run_script(DEPLOYMENT.get_block(heading, "issuer init", names))
+        machine.run_script(get_block(page, "issuer init", names))
 
     def add_operator(self, name: str, slot: int | None) -> None:
         machine = self.stores[name] = self.network.add_machine(f"store0.{name}.example")
@@ -84,18 +84,18 @@ class Installation:
         self.wait_for_up_nodes(name, 1)
 
     def join_store(self, operator: str, machine: Machine) -> None:
-        token = self.stores[operator].run_script(DEPLOYMENT.get_block("An operator", "issuer token")).split()[0]
+        token = self.stores[operator].run_script(get_block("guides/operator", "issuer token")).split()[0]
         names = {"TOKEN": token, "store0.operator.example": machine.name}
-        machine.run_script(DEPLOYMENT.get_block("An operator", "join TOKEN", names))
+        machine.run_script(get_block("guides/operator", "join TOKEN", names))
 
     def join_gateway(self, machine: Machine, index: int) -> None:
         issuer = self.gateways[0]
-        tokens = issuer.run_script(DEPLOYMENT.get_block("A hospital", "issuer token", {"index 0": f"index {index}"}))
+        tokens = issuer.run_script(get_block("guides/hospital", "issuer token", {"index 0": f"index {index}"}))
         if machine is not issuer:
             machine.fetch_file(issuer, "/mnt/backup/keyring")
         machine.write_file("s3-certificate.pem", self.certificate_file.read_text())
         machine.write_file("s3-key.pem", self.key_file.read_text())
-        machine.run_script(DEPLOYMENT.get_block("A hospital", "join TOKEN", {"TOKEN": tokens.split()[0]}))
+        machine.run_script(get_block("guides/hospital", "join TOKEN", {"TOKEN": tokens.split()[0]}))
         wait_until_ready(machine, "gateway")
 
     def get_status(self) -> dict[str, Any]:

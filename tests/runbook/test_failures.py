@@ -6,7 +6,7 @@ import time
 
 from cluster import wait_until
 from load import BUCKET, generate_version
-from manual import DEPLOYMENT, RUNBOOK
+from manual import get_block
 
 
 def find_in_status(site, pattern):
@@ -18,20 +18,20 @@ def test_operator(site, load):
     find_in_status(site, "No standby is up")
     site.add_operator("omega", None)
     # Repeating the enrolment changes nothing.
-    site.trust.run_script(RUNBOOK.get_block("Operator", "operator enrol"))
+    site.trust.run_script(get_block("operations/operator", "operator enrol"))
     names = {"alpha": "beta", "coravel status --watch": "timeout 2 coravel status --watch || test $? = 124"}
-    block = RUNBOOK.get_block("Operator", "operator replace", names)
+    block = get_block("operations/operator", "operator replace", names)
     assert find_in_status(site, "run: (coravel .*)")[1] in block
     site.trust.run_script(block)
     site.wait_for_full_redundancy()
-    site.trust.run_script(RUNBOOK.get_block("Operator", "revoke operator", names))
+    site.trust.run_script(get_block("operations/operator", "revoke operator", names))
     site.verify_object()
     pattern = "replaced operator beta with omega.*LOST: operator beta.*loss ended: operator beta.*revoked operator beta"
     assert re.search(pattern, site.trust.run_script("coravel events"), re.DOTALL)
 
 
 def test_replica_disk(site, load):
-    site.catalogs[1].run_script(RUNBOOK.get_block("Catalog replica", "systemctl stop"))
+    site.catalogs[1].run_script(get_block("operations/catalog-replica", "systemctl stop"))
     site.wait_for_replicas()
 
 
@@ -49,9 +49,9 @@ def test_whole_catalog(site, load):
             machine.kill_processes()
         for machine in site.catalogs:
             machine.replace_directory("/var/backups/coravel")
-            machine.run_script(RUNBOOK.get_block("Whole catalog", "systemctl stop"))
+            machine.run_script(get_block("operations/catalog-restore", "systemctl stop"))
         shutil.copytree(site.network.directory / "archives", archives[0], dirs_exist_ok=True)
-        site.catalogs[0].run_script(RUNBOOK.get_block("Whole catalog", "catalog restore"))
+        site.catalogs[0].run_script(get_block("operations/catalog-restore", "catalog restore"))
         for machine in site.catalogs:
             machine.run_script("systemctl start coravel-catalog")
         site.trust.run_script(find_in_status(site, r"`(coravel catalog accept-loss \d+ --through \d+)`")[1])
@@ -65,8 +65,8 @@ def test_replica_host(site, load):
     edit_address = r"""sed -i -E 's/^"?2"? = .*/5 = "catalog5.trust.example:7000"/'"""
     machine.run_script(f"{edit_address} /usr/share/coravel/config/catalog.toml")
     names = {"catalog0": "catalog5", "coravel catalog init": "#"}
-    machine.run_script(DEPLOYMENT.get_block("The Trust", "catalog init", names))
-    site.trust.run_script(RUNBOOK.get_block("Catalog replica", "replace-host"))
+    machine.run_script(get_block("guides/trust", "catalog init", names))
+    site.trust.run_script(get_block("operations/catalog-replica", "replace-host"))
     site.trust.run_script(f"{edit_address} trust/admin.toml")
     site.wait_for_replicas()
     site.trust.wait_for_success("coravel revoke catalog 2")
@@ -82,5 +82,5 @@ def test_salvage(site):
         site.stores[name].run_script("systemctl stop coravel-node@0")
         shutil.copytree(site.stores[name].get_path("/srv/coravel/0/data"), gateway.get_path(f"/mnt/op{slot}"))
     # The exit status is 1 if a key of the load has several versions, or one of fewer than four projections.
-    result = gateway.execute_script(RUNBOOK.get_block("Whole catalog", "coravel salvage"))
+    result = gateway.execute_script(get_block("operations/salvage", "coravel salvage"))
     assert gateway.get_path(f"restored/objects/{BUCKET}/salvaged").read_bytes() == content, result

@@ -4,7 +4,7 @@ import re
 
 from installation import BACKUP_OPTION, wait_until_ready
 from load import BUCKET, generate_version
-from manual import DEPLOYMENT, RUNBOOK
+from manual import get_block
 from samples import read_object
 
 
@@ -31,14 +31,14 @@ def test_disclosed_authority(site, load):
     machine.run_script("systemctl stop coravel-issuer; mv /etc/coravel/authority /etc/coravel/authority.old")
     site.enrol_party(machine, "operator", "gamma", "--new-key")
     site.join_store("gamma", machine)
-    machine.run_script(RUNBOOK.get_block("Upgrade", "systemctl restart"))
-    site.trust.run_script(RUNBOOK.get_block("Disclosed key", "revoke", {"trust/admin/certificates": "disclosed"}))
+    machine.run_script(get_block("operations/upgrade", "systemctl restart"))
+    site.trust.run_script(get_block("operations/lost-key", "revoke", {"trust/admin/certificates": "disclosed"}))
     load.check_answers()
     site.verify_object()
 
 
 def test_disclosed_administrator(site, load):
-    site.trust.run_script(RUNBOOK.get_block("Disclosed key", "revoke"))
+    site.trust.run_script(get_block("operations/lost-key", "revoke"))
     assert site.get_status() == {}
     site.trust.run_script("rm -r trust/admin; coravel certificate issue admin --authority trust/root --dir trust/admin")
     assert site.get_status()["writable"]
@@ -46,13 +46,13 @@ def test_disclosed_administrator(site, load):
 
 def test_rotation_of_the_hospital_key(site, load):
     first, second = site.gateways
-    heading = "Rotating the hospital key"
-    key_id = re.search(r"Added key (\d+)", first.run_script(DEPLOYMENT.get_block(heading, "add-key", BACKUP_OPTION)))[1]
+    page = "operations/key-rotation"
+    key_id = re.search(r"Added key (\d+)", first.run_script(get_block(page, "add-key", BACKUP_OPTION)))[1]
     second.fetch_file(first, "/mnt/backup/keyring")
-    second.run_script(DEPLOYMENT.get_block(heading, "keyring restore"))
+    second.run_script(get_block(page, "keyring restore"))
     for machine in site.gateways:
         machine.wait_for_success("curl --silent 127.0.0.1:9701/metrics | grep -x 'coravel_keyring_keys 2'")
-    first.run_script(DEPLOYMENT.get_block(heading, "activate-key", {"ID": f"{key_id} --allow-local-copy"}))
+    first.run_script(get_block(page, "activate-key", {"ID": f"{key_id} --allow-local-copy"}))
     check_gateway(site, 1)
 
 

@@ -22,7 +22,7 @@ from botocore.exceptions import ClientError
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = str(Path(os.environ.get("CORAVEL_BINARY", REPOSITORY / "target/release/coravel")).resolve())
-PREVIOUS_BINARY = str(os.environ.get("CORAVEL_0_8_BINARY", REPOSITORY / "target/tools/release-0.8/coravel"))
+PREVIOUS_BINARY = str(os.environ.get("CORAVEL_0_9_BINARY", REPOSITORY / "target/tools/release-0.9/coravel"))
 OLDEST_BINARY = str(os.environ.get("CORAVEL_0_6_BINARY", REPOSITORY / "target/tools/release-0.6/coravel"))
 # Runs the suite with sealed names as the gateways' default.
 SEALS_NAMES = bool(os.environ.get("CORAVEL_TEST_SEALED_NAMES"))
@@ -182,7 +182,7 @@ class Cluster:
 
 @contextlib.contextmanager
 def start_cluster(*arguments: object, nodes_per_operator: int = 1, binary: str = BINARY) -> Iterator[Cluster]:
-    if SEALS_NAMES and binary == BINARY:
+    if SEALS_NAMES and binary == BINARY and "seal_new_buckets" not in str(arguments):
         arguments += ("--set", "gateway.seal_new_buckets=true")
     with tempfile.TemporaryDirectory(prefix="coravel-s3-") as directory:
         cluster = Cluster(Path(directory) / "cluster")

@@ -143,6 +143,19 @@ def test_slow_uploads_of_one_key_leave_node_memory_to_another():
         cluster.create_client(0, key).put_object(Bucket="scans", Key="k", Body=b"another key")
 
 
+def test_fast_transfers_wait_for_little_memory_instead_of_being_refused():
+    with start_cluster("--set", f"gateway.client.memory_bytes={64 << 20}") as cluster:
+        s3 = cluster.create_client(0, retries={"total_max_attempts": 1})
+        s3.create_bucket(Bucket="scans")
+
+        def write_and_read(index):
+            s3.put_object(Bucket="scans", Key=str(index), Body=CONTENT)
+            return all(s3.get_object(Bucket="scans", Key=str(index))["Body"].read() == CONTENT for _ in range(2))
+
+        with ThreadPoolExecutor(6) as pool:
+            assert all(pool.map(write_and_read, range(12)))
+
+
 def test_large_xml_bodies_are_charged_to_their_key(other_s3, bucket, start_request):
     headers = {"content-length": str(4 << 20), "expect": "100-continue"}
     responses = [start_request("POST", f"/{bucket}?delete", headers).recv(4096) for _ in range(150)]

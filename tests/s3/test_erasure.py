@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import BINARY, PREVIOUS_BINARY, expect_error, run_command, start_cluster, wait_until
+from cluster import BINARY, OLDEST_BINARY, expect_error, run_command, start_cluster, wait_until
 from samples import check_object, list_keys, list_versions, put_version, set_versioning, upload_in_parts
 from test_mixed_releases import install_binary
 from test_status_after_restore import restore_catalog
@@ -225,6 +225,8 @@ def test_erasure_after_a_restore_covers_returned_keys_and_lost_writes():
         receipt = collect_receipt(cluster, FAILED, url, "--receipt-only", *WAIT)
         assert list_outstanding_types(receipt) == {"present", "kept_for_salvage"}
         collect_receipt(cluster, COMPLETE, f"s3://{bucket}/unaffected", "--receipt-only")
+        receipt = collect_receipt(cluster, FAILED, f"s3://{bucket}/other", "--receipt-only")
+        assert list_outstanding_types(receipt) == {"unmatched_name"}
         assert salvage_contents(cluster)[0] == {b"under a known lease", b"under a lost lease", *other.values()}
         erase_immediately(cluster, url)
         assert salvage_contents(cluster) == (set(other.values()), 0)
@@ -245,6 +247,7 @@ def test_lost_write_needs_its_own_request_and_a_bucket_without_object_lock():
             s3.put_object(Bucket="plain", Key=key, Body=key.encode())
         cluster.wait_for_full_redundancy()
         restore_catalog(cluster, backup_path)
+        cluster.run_gateway_command("object", "confirm-locks")
 
         collect_receipt(cluster, FAILED, "s3://plain/other", "--receipt-only", *WAIT)
         for bucket in ["locked", "lost"]:
@@ -257,6 +260,22 @@ def test_lost_write_needs_its_own_request_and_a_bucket_without_object_lock():
         erase_immediately(cluster, "s3://plain/other")
         collect_receipt(cluster, FAILED, "s3://plain/scan", "--receipt-only")
         assert salvage_contents(cluster) == ({b"locked", b"lost", b"scan"}, 0)
+
+
+def test_finished_large_request_does_not_cover_other_lost_writes():
+    with start_cluster("--set", "catalog.replication.lease_duration=6s") as cluster:
+        s3, bucket, backup_path = cluster.create_client(), cluster.create_bucket(), cluster.directory / "backup"
+        cluster.run_admin_command("catalog", "backup", "--output", backup_path)
+        s3.put_object(Bucket=bucket, Key="scan", Body=b"scan")
+        # More than one chunk of a request.
+        put_objects(s3, bucket, "other/", 520, 100)
+        cluster.wait_for_full_redundancy()
+        restore_catalog(cluster, backup_path)
+
+        collect_receipt(cluster, FAILED, f"s3://{bucket}/scan", "--receipt-only", *WAIT)
+        erase_immediately(cluster, f"s3://{bucket}/other/", "--prefix")
+        receipt = collect_receipt(cluster, FAILED, f"s3://{bucket}/scan", "--receipt-only")
+        assert list_outstanding_types(receipt) == {"kept_for_salvage"}
 
 
 def test_receipt_needs_the_purge_of_the_gateways_cache():
@@ -278,7 +297,7 @@ def test_receipt_needs_the_purge_of_the_gateways_cache():
 
 
 def test_upgraded_cluster_accounts_for_data_that_was_deleted_before_the_finalization():
-    with start_cluster(binary=PREVIOUS_BINARY) as cluster:
+    with start_cluster(binary=OLDEST_BINARY) as cluster:
         s3, bucket = cluster.create_client(), cluster.create_bucket()
         url = f"s3://{bucket}/scan"
         for body in [b"overwritten", b"current"]:

@@ -10,15 +10,16 @@ from pathlib import Path
 
 import pytest
 
-from cluster import BINARY, PREVIOUS_BINARY, expect_error, run_command, start_cluster, wait_until
+from clients import run_mc, run_s3api
+from cluster import BINARY, OLDEST_BINARY, expect_error, run_command, start_cluster, wait_until
 from lifecycle_rules import AFTER_ONE_DAY, DAY_S, SHORT_DAYS, list_expired_keys, put_rules, sum_metric, wait_for_absence
 from samples import check_object, generate_bytes, list_keys, list_versions, put_version, set_versioning
 from test_clock_skew import add_faketime
 from test_mixed_releases import install_binary
 from test_status_after_restore import restore_catalog
-from test_tools import create_environment
 
 SHORT_LEASE = ("--set", "catalog.replication.lease_duration=6s")
+DEVELOPMENT_URI = "urn:coravel:1:development"
 
 
 def wait_for_scans(cluster, scan_count):
@@ -40,18 +41,25 @@ def test_fast_gateway_expires_nothing_early():
         assert list_keys(s3, bucket) == ["kept"]
 
 
-def test_short_day_needs_loopback_catalog_addresses():
+def reissue_root_certificate(cluster, is_development):
+    """Replace the gateway's root certificate by one with the same key and name."""
+    extensions = ["-addext", f"subjectAltName=URI:{DEVELOPMENT_URI}"] if is_development else []
+    key_file = cluster.directory / "root/key.pem"
+    root = run_command("openssl", "req", "-x509", "-key", key_file, "-subj", "/O=Coravel/CN=root", *extensions)
+    path = cluster.get_gateway_file("credentials/certificates.pem")
+    path.write_text(path.read_text().rpartition("-----BEGIN CERTIFICATE-----")[0] + root)
+
+
+def test_short_day_needs_a_development_root_even_on_loopback(tmp_path):
+    run_command(BINARY, "trust", "init", "--dir", tmp_path, "--catalog", "127.0.0.1:1")
+    assert DEVELOPMENT_URI not in run_command("openssl", "x509", "-text", "-in", tmp_path / "root/certificates.pem")
     with start_cluster("--gateways", 1, *SHORT_DAYS) as cluster:
         gateway = cluster.get_gateway()
         cluster.stop_process(gateway, signal.SIGTERM)
-        config_file = Path(gateway["config_file"])
-        # A host name stands for a production address, and still reaches only this cluster.
-        head, table, tail = config_file.read_text().partition("[catalog_addresses]")
-        assert table
-        config_file.write_text(head + table + tail.replace("127.0.0.1:", "localhost:", 1))
+        reissue_root_certificate(cluster, is_development=False)
         cluster.spawn_process(gateway)
         cluster.wait_for_exit(gateway)
-        assert "is not a loopback IP address: remove the setting" in Path(gateway["log_file"]).read_text()
+        assert "not that of a development cluster: remove the setting" in Path(gateway["log_file"]).read_text()
 
 
 def add_delete_markers(s3, bucket, marker_count):
@@ -143,22 +151,6 @@ def test_revived_rules_are_paused_until_they_are_put_again(lose_deletion):
         wait_until(lambda: message not in json.dumps(cluster.get_status()), "the end of the problem", timeout_s=60)
 
 
-def run_aws(cluster, bucket, operation, *arguments):
-    options = ["--endpoint-url", cluster.get_gateway()["s3_endpoint"], "--bucket", bucket]
-    return run_command("aws", "s3api", operation, *options, *arguments, env=create_environment(cluster))
-
-
-def run_mc(cluster, *arguments):
-    settings = cluster.description["s3"]
-    credentials = f"://{settings['access_key']}:{settings['secret_key']}@"
-    environment = os.environ | {
-        "MC_CONFIG_DIR": str(cluster.directory / "mc"),
-        "MC_HOST_store": cluster.get_gateway()["s3_endpoint"].replace("://", credentials),
-        "MC_UPDATE": "off",
-    }
-    return run_command("mc", *arguments, env=environment)
-
-
 def test_rules_of_aws_cli_and_mc_apply_during_a_rebuild():
     with start_cluster("--gateways", 1, *SHORT_DAYS) as cluster:
         s3, bucket, content = cluster.create_client(), cluster.create_bucket(), generate_bytes(1 << 20)
@@ -177,8 +169,8 @@ def test_rules_of_aws_cli_and_mc_apply_during_a_rebuild():
             noncurrent = {"NoncurrentVersionExpiration": {"NoncurrentDays": 1}}
             rule = {"ID": "aws", "Status": "Enabled", "Filter": {"Prefix": "aws/"}} | AFTER_ONE_DAY | noncurrent
             document = json.dumps({"Rules": [rule]})
-            run_aws(cluster, bucket, "put-bucket-lifecycle-configuration", "--lifecycle-configuration", document)
-            assert json.loads(run_aws(cluster, bucket, "get-bucket-lifecycle-configuration"))["Rules"] == [rule]
+            run_s3api(cluster, bucket, "put-bucket-lifecycle-configuration", "--lifecycle-configuration", document)
+            assert run_s3api(cluster, bucket, "get-bucket-lifecycle-configuration")["Rules"] == [rule]
             options = ["--prefix", "mc/", "--tags", "a=b", "--size-gt", "1KiB", "--expire-days", 1]
             run_mc(cluster, "ilm", "rule", "add", f"store/{bucket}", *options, "--noncurrent-expire-days", 1)
             run_mc(cluster, "ilm", "rule", "add", f"store/{bucket}", "--expire-delete-marker")
@@ -187,7 +179,7 @@ def test_rules_of_aws_cli_and_mc_apply_during_a_rebuild():
         wait_until(lambda: [key for key, _ in list_versions(s3, bucket)] == keys[10:20], "the expiry of the versions")
         wait_until(lambda: not list_versions(s3, bucket, "DeleteMarkers"), "the expiry of the markers")
         run_mc(cluster, "ilm", "rule", "rm", "--id", "aws", f"store/{bucket}")
-        run_aws(cluster, bucket, "delete-bucket-lifecycle")
+        run_s3api(cluster, bucket, "delete-bucket-lifecycle")
         cluster.wait_for_full_redundancy()
         for operator in ["op1", "op2"]:
             cluster.stop_process(*cluster.list_processes(operator=operator))
@@ -196,19 +188,21 @@ def test_rules_of_aws_cli_and_mc_apply_during_a_rebuild():
 
 
 def test_upgraded_cluster_gains_rules_at_finalize():
-    with start_cluster("--gateways", 1, binary=PREVIOUS_BINARY) as cluster:
+    with start_cluster("--gateways", 1, binary=OLDEST_BINARY) as cluster:
         s3, bucket = cluster.create_client(), cluster.create_bucket()
-        set_versioning(s3, bucket)
-        _, current_id = (put_version(s3, bucket, "k", Tagging="a=b") for _ in range(2))
+        put_version(s3, bucket, "k", Tagging="a=b")
         with Path(cluster.get_gateway()["config_file"]).open("a") as config:
             config.write(f'\n[gateway.lifecycle]\ntest_day_duration = "{DAY_S}s"\n')
-        install_binary(cluster, [cluster.get_gateway()], BINARY)
-        assert len(list_versions(s3, bucket)) == 2
-        install_binary(cluster, cluster.list_processes(role="catalog") + cluster.list_processes(role="node"), BINARY)
+        # `coravel dev up` of earlier releases does not mark its root.
+        reissue_root_certificate(cluster, is_development=True)
+        install_binary(cluster, cluster.list_processes(), BINARY)
+        s3 = cluster.create_client(0, cluster.create_key("--read", bucket, "--write", bucket, "--configure", bucket))
         rule = {"Filter": {"Tag": {"Key": "a", "Value": "b"}}, "NoncurrentVersionExpiration": {"NoncurrentDays": 1}}
         with expect_error("NotImplemented"):
             put_rules(s3, bucket, rule)
         cluster.run_admin_command("upgrade", "finalize")
         put_rules(s3, bucket, rule)
+        set_versioning(s3, bucket)
+        current_id = put_version(s3, bucket, "k", Tagging="a=b")
         wait_until(lambda: list_expired_keys(cluster, bucket) == ["k"], "the expiry")
         assert list_versions(s3, bucket) == [("k", current_id)]

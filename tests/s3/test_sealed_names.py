@@ -1,5 +1,6 @@
 """Buckets whose object keys the catalog cannot read."""
 
+import fcntl
 import json
 import random
 import re
@@ -8,13 +9,14 @@ import signal
 import subprocess
 import threading
 import uuid
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
 
-from cluster import BINARY, PREVIOUS_BINARY, SEALS_NAMES, expect_error, run_command, start_cluster, wait_until
-from raw_client import RawClient
+from clients import run_mc, run_s3api
+from cluster import BINARY, OLDEST_BINARY, SEALS_NAMES, expect_error, run_command, start_cluster, wait_until
+from raw_client import RawClient, read_response
 from samples import check_object, list_keys, list_versions, put_version, set_versioning, upload_in_parts
 from test_erasure import erase_immediately, salvage_contents
 from test_forms import post_form
@@ -24,6 +26,8 @@ from test_queued_writes import create_earlier_client
 from test_status_after_restore import restore_catalog
 
 PATIENT = "patient-4711-Mustermann"
+# Above the 15 s after which a gateway starts the response of a waiting listing.
+READ_TIMEOUT_S = 20
 
 
 def create_bucket(s3, option="sealed-names", bucket=None, **options):
@@ -71,7 +75,7 @@ def test_location_selects_the_form_of_a_new_bucket(s3, bucket):
 
 
 def test_sealed_bucket_needs_the_finalized_upgrade():
-    with start_cluster("--gateways", 1, binary=PREVIOUS_BINARY) as cluster:
+    with start_cluster("--gateways", 1, binary=OLDEST_BINARY) as cluster:
         gateway = cluster.get_gateway()
         cluster.stop_process(gateway)
         cluster.start_process(gateway | {"command": [BINARY, *gateway["command"][1:]]})
@@ -234,6 +238,46 @@ def test_no_file_outside_the_hospital_has_a_plain_key(tmp_path):
         assert [path.read_bytes() for path in tmp_path.glob(f"output/**/{key}-copy")] == [b"scan"]
 
 
+def test_hospital_identifies_and_replaces_its_lost_objects():
+    with start_cluster("--gateways", 1) as cluster:
+        s3, report_path = cluster.create_client(), cluster.directory / "report"
+        bucket = create_bucket(s3)
+        s3.put_object(Bucket=bucket, Key="deleted", Body=b"scan")
+        versioned_bucket = create_bucket(s3)
+        set_versioning(s3, versioned_bucket)
+        version_id = put_version(s3, versioned_bucket, "replaced", b"scan")
+        cluster.wait_for_full_redundancy()
+        nodes = cluster.list_processes(role="node")[:3]
+        for node in nodes:
+            cluster.stop_process(node, signal.SIGTERM)
+        for node in nodes:
+            for path in Path(node["data_dir"]).rglob("*.extent"):
+                path.unlink()
+            cluster.start_process(node)
+
+        def list_lost_objects():
+            report_path.write_text(cluster.run_admin_command("status", "--unrecoverable", "--json"))
+            lines = cluster.run_gateway_command("object", "open-names", "--from", report_path).splitlines()
+            return {(entry["key"], entry.get("version_id")) for entry in map(json.loads, lines)}
+
+        wait_until(lambda: list_lost_objects() == {("deleted", None), ("replaced", None)}, "the report", 60)
+        reports = map(json.loads, report_path.read_text().splitlines())
+        sealed_key = next(report["key"] for report in reports if report["bucket"] == bucket)
+        with pytest.raises(AssertionError, match=f'sealed form of "s3://{bucket}/deleted"'):
+            cluster.run_gateway_command("object", "inspect", f"s3://{bucket}/{sealed_key}")
+        with pytest.raises(AssertionError, match="the key does not exist"):
+            cluster.run_gateway_command("object", "inspect", f"s3://{bucket}/absent")
+        command = [BINARY, "status", "--unrecoverable", "--config", cluster.description["admin_config"]]
+        assert "2 of these keys are sealed" in run_command("sh", "-c", '"$@" 2>&1', "sh", *command)
+
+        s3.delete_object(Bucket=bucket, Key="deleted")
+        put_version(s3, versioned_bucket, "replaced", b"scan")
+        wait_until(lambda: list_lost_objects() == {("replaced", version_id)}, "the noncurrent version", 60)
+        s3.delete_object(Bucket=versioned_bucket, Key="replaced", VersionId=version_id)
+        wait_until(lambda: not list_lost_objects(), "an empty report", 60)
+        check_object(s3, versioned_bucket, "replaced", b"scan")
+
+
 @pytest.mark.parametrize("first_operation", ["put", "get", "list", "delete", "upload"])
 def test_gateway_follows_a_bucket_that_is_created_again(cluster, s3, first_operation):
     other, bucket = cluster.create_client(1), None
@@ -294,6 +338,43 @@ def test_index_survives_a_restart_and_a_gap_in_the_feed(tmp_path):
         assert list_with_old_index() == 0
         cluster.stop_process(cluster.get_gateway(0), signal.SIGTERM)
         wait_until(list_with_old_index, "a scan after the feed is trimmed", timeout_s=60)
+
+
+def list_by_http_1_0(cluster, bucket):
+    client = RawClient(cluster)
+    head = client.encode_head("GET", f"/{bucket}", client.sign_v4("GET", f"/{bucket}", {}))
+    with client.open_connection() as connection:
+        connection.settimeout(120)
+        connection.sendall(head.replace(b"HTTP/1.1", b"HTTP/1.0", 1))
+        return read_response(connection)
+
+
+def test_listings_outlast_their_read_timeout_while_the_index_loads():
+    with start_cluster("--gateways", 1) as cluster, ThreadPoolExecutor(8) as pool:
+        s3 = cluster.create_client(read_timeout=READ_TIMEOUT_S, retries={"total_max_attempts": 1})
+        bucket, gateway = create_bucket(s3), cluster.get_gateway()
+        version_id = put_version(s3, bucket, "scan", b"scan")
+        assert list_keys(s3, bucket) == ["scan"]
+        cluster.stop_process(gateway, signal.SIGTERM)
+        with get_index_path(cluster, 0).open("rb") as file:
+            # The gateway's `open` blocks until the lease ends. This process ignores SIGURG.
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+            cluster.start_process(gateway)
+            listings = [
+                pool.submit(list_keys, s3, bucket),
+                pool.submit(list_versions, s3, bucket),
+                pool.submit(run_s3api, cluster, bucket, "list-objects", "--query", "Contents[].Key"),
+                pool.submit(lambda: json.loads(run_mc(cluster, "ls", "--json", f"store/{bucket}"))["key"]),
+            ]
+            unchunked_listing = pool.submit(list_by_http_1_0, cluster, bucket)
+            check_object(s3, bucket, "scan", b"scan")
+            assert not wait(listings, timeout=READ_TIMEOUT_S + 2).done
+        assert [listing.result() for listing in listings] == [["scan"], [("scan", version_id)], ["scan"], "scan"]
+        # Without chunks, only the length distinguishes a complete response from an aborted one.
+        response = unchunked_listing.result()
+        assert b"<Key>scan</Key>" in response.body
+        assert response.headers["content-length"] == str(len(response.body))
 
 
 def test_listings_follow_a_catalog_restore():

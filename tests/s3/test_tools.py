@@ -3,11 +3,14 @@
 import hashlib
 import json
 import os
+from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
 
+import clients
+from clients import create_environment
 from cluster import run_command
 from samples import generate_bytes, list_keys, load_dicom_files
 
@@ -37,19 +40,6 @@ def check_audit_log(each_cluster):
     records = [record for record in each_cluster.read_audit_records() if record["bucket"] in TOOL_BUCKETS]
     assert records
     assert [record for record in records if record["status"] not in [200, 204, 206, 404, None]] == []
-
-
-def create_environment(cluster, **variables):
-    settings = cluster.description["s3"]
-    return (
-        os.environ
-        | variables
-        | {
-            "AWS_ACCESS_KEY_ID": settings["access_key"],
-            "AWS_SECRET_ACCESS_KEY": settings["secret_key"],
-            "AWS_DEFAULT_REGION": settings["region"],
-        }
-    )
 
 
 def list_ca_arguments(cluster, option):
@@ -121,20 +111,7 @@ def test_restic(each_cluster, source_directory, tmp_path):
 
 
 def test_mc(each_cluster, source_directory, tmp_path):
-    settings, output_directory = each_cluster.description["s3"], tmp_path / "output"
-    credentials = f"://{settings['access_key']}:{settings['secret_key']}@"
-    environment = os.environ | {
-        "MC_CONFIG_DIR": str(tmp_path / "config"),
-        "MC_HOST_store": each_cluster.get_gateway()["s3_endpoint"].replace("://", credentials),
-        # Turns off the update check.
-        "MC_UPDATE": "off",
-        "MINIO_UPDATE": "off",
-    }
-    environment |= {"SSL_CERT_FILE": settings["ca_file"]} if settings["ca_file"] else {}
-
-    def run_mc(*arguments):
-        return run_command("mc", *arguments, env=environment)
-
+    run_mc, output_directory = partial(clients.run_mc, each_cluster), tmp_path / "output"
     run_mc("mb", "store/minio-client")
     run_mc("mirror", "--preserve", source_directory, "store/minio-client/a")
     run_mc("mv", "--recursive", "store/minio-client/a/", "store/minio-client/b/")

@@ -1,13 +1,14 @@
 """Versions and locks through aws-cli and mc, during a rebuild, and across an upgrade."""
 
 import json
-import os
 import shutil
 import signal
 from datetime import UTC, datetime, timedelta
+from functools import partial
 
 import pytest
 
+import clients
 from cluster import BINARY, OLDEST_BINARY, SEGMENT_SIZE, expect_error, run_command, start_cluster, wait_until
 from samples import check_object, generate_bytes, list_versions, put_version, set_versioning
 
@@ -15,17 +16,7 @@ DATE = f"{datetime.now(UTC) + timedelta(days=30):%FT%TZ}"
 
 
 def check_aws_cli(cluster, path):
-    settings = cluster.description["s3"]
-    environment = os.environ | {
-        "AWS_ACCESS_KEY_ID": settings["access_key"],
-        "AWS_SECRET_ACCESS_KEY": settings["secret_key"],
-        "AWS_DEFAULT_REGION": settings["region"],
-    }
-
-    def run_aws(operation, *arguments):
-        options = ["--endpoint-url", cluster.get_gateway()["s3_endpoint"], "--bucket", "aws-cli"]
-        return json.loads(run_command("aws", "s3api", operation, *options, *arguments, env=environment) or "{}")
-
+    run_aws = partial(clients.run_s3api, cluster, "aws-cli")
     run_aws("create-bucket", "--object-lock-enabled-for-bucket")
     path.write_text("first")
     version = ["--key", "k", "--version-id", run_aws("put-object", "--key", "k", "--body", path)["VersionId"]]
@@ -41,18 +32,7 @@ def check_aws_cli(cluster, path):
 
 
 def check_mc(cluster, path):
-    settings = cluster.description["s3"]
-    credentials = f"://{settings['access_key']}:{settings['secret_key']}@"
-    environment = os.environ | {
-        "MC_CONFIG_DIR": str(path.with_name("config")),
-        "MC_HOST_store": cluster.get_gateway()["s3_endpoint"].replace("://", credentials),
-        "MC_UPDATE": "off",
-        "MINIO_UPDATE": "off",
-    }
-
-    def run_mc(*arguments):
-        return run_command("mc", *arguments, env=environment)
-
+    run_mc = partial(clients.run_mc, cluster)
     bucket, name = "store/minio-client", "store/minio-client/k"
     run_mc("mb", "--with-lock", bucket)
     run_mc("version", "enable", bucket)

@@ -135,9 +135,10 @@ impl Command {
 
 fn run_in_runtime(command: Command) -> Result<()> {
     coravel_service::raise_open_file_limit()?;
-    let mut builder = match command.needs_worker_threads() {
-        true => Builder::new_multi_thread(),
-        false => Builder::new_current_thread(),
+    let mut builder = if command.needs_worker_threads() {
+        Builder::new_multi_thread()
+    } else {
+        Builder::new_current_thread()
     };
     let runtime = builder.enable_all().build()?;
     let result = runtime.block_on(command.run_command());

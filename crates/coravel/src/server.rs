@@ -37,13 +37,15 @@ where
         service.runtime.background_thread_count.get(),
     );
     let executors = executors.context("cannot start threads")?;
-    let context = (service.create_context(role, executors.clone())).with_context(|| {
-        format!(
-            "{}: credentials_dir = {:?}",
-            describe_file(),
-            service.credentials_dir
-        )
-    })?;
+    let context = service
+        .create_context(role, executors.clone())
+        .with_context(|| {
+            format!(
+                "{}: credentials_dir = {:?}",
+                describe_file(),
+                service.credentials_dir
+            )
+        })?;
 
     let (metrics, readiness) = (context.metrics.clone(), context.readiness.clone());
     let endpoint = context.endpoint.clone();

@@ -23,9 +23,10 @@ pub fn print_diagnostic(text: impl Display) {
 fn escape_controls(text: &str) -> String {
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
-        match character.is_control() && character != '\n' {
-            true => escaped.push_str(&format!("\\u{:04x}", u32::from(character))),
-            false => escaped.push(character),
+        if character.is_control() && character != '\n' {
+            escaped.push_str(&format!("\\u{:04x}", u32::from(character)))
+        } else {
+            escaped.push(character)
         }
     }
     escaped

@@ -1,4 +1,4 @@
-"""Behind HAProxy with the settings of docs/monitoring.md, an abandoned PUT must not undo another client's later PUT.
+"""Behind HAProxy with the settings of the manual, an abandoned PUT must not undo another client's later PUT.
 
 The PUTs wait in the server's queue or, with --redispatch, for the connection to a silent server. In a second run they
 wait in the kernel, because the frontend is at `maxconn`. HAProxy is then paused for 20 ms at a time, as on a busy host.
@@ -17,7 +17,7 @@ from harness import S3Client, log_message, require_programs, reserve_port, run_c
 from known_support import create_cluster, require_success
 
 BODY = b"o" * 30_000
-DOCUMENT = Path(__file__).resolve().parents[3] / "docs/monitoring.md"
+DOCUMENT = Path(__file__).resolve().parents[3] / "docs/guides/load-balancer.md"
 IS_REDISPATCH = "--redispatch" in sys.argv
 KEY_COUNT = 100
 SMALL_CONNECTION_LIMIT = 50

@@ -10,7 +10,7 @@ from restore_support import IS_CONTROL, RestoreCluster, check_precondition
 from wrong_bytes_support import corrupt_blocks, list_unrecoverable_objects
 
 OBJECT_COUNT, STOPPED_NODES = 250, ["op0-node0", "op3-node0"]
-# Six times the 5 s after which docs/client.md#audit reads a wrong projection again.
+# Six times the 5 s after which docs/internals/gateway.md#audit reads a wrong projection again.
 TIMEOUT_S = 30
 
 

@@ -74,7 +74,7 @@ def start_node(cluster, name):
 
 
 def replace_disk(cluster, name):
-    """Restart the node with an empty data_dir, as in docs/runbook.md#disk."""
+    """Restart the node with an empty data_dir, as in docs/operations/disk.md."""
     cluster.kill_process(name)
     shutil.rmtree(cluster.processes[name]["data_dir"], ignore_errors=True)
     os.mkdir(cluster.processes[name]["data_dir"], 0o700)

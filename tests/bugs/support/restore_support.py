@@ -76,7 +76,7 @@ class RestoreCluster(Cluster):
         check_precondition(wait_until(has_voters, 120), "the restored catalog is not writable after 120 s")
 
     def restore_catalog(self, *paths, options=()):
-        """Perform steps 1 to 3 of docs/runbook.md#whole-catalog."""
+        """Perform steps 1 to 3 of docs/operations/catalog-restore.md."""
         self.wipe_replicas()
         exit_status, output = self.run_restore("catalog0", *paths, options=options)
         check_precondition(exit_status == 0, output)
@@ -105,7 +105,7 @@ class RestoreCluster(Cluster):
 
 
 def add_catalog_hosts(cluster, hosts):
-    """Configure new hosts in place of hosts 2 to 4, as docs/runbook.md#catalog-replica describes."""
+    """Configure new hosts in place of hosts 2 to 4, as docs/operations/catalog-replica.md describes."""
     addresses = {host: cluster.processes[f"catalog{host}"]["listen_address"] for host in (0, 1)}
     addresses |= {host: f"127.0.0.1:{reserve_port()}" for host in hosts}
     section = "[catalog_addresses]\n" + "".join(f'{host} = "{address}"\n' for host, address in addresses.items())

@@ -383,9 +383,10 @@ async fn measure_phase(
         let (gateway, scheduled_time) = (gateway.clone(), start + PHASE_DURATION * index / count);
         std::thread::sleep(scheduled_time.saturating_duration_since(Instant::now()));
         runtime.spawn(async move {
-            match is_put {
-                true => gateway.put_object().await,
-                false => gateway.look_up_object().await,
+            if is_put {
+                gateway.put_object().await
+            } else {
+                gateway.look_up_object().await
             }
             scheduled_time.elapsed()
         })

@@ -81,7 +81,9 @@ impl TimeEstimate {
     /// Returns the time since the last command, up to `MAX_COUNTED_OUTAGE_MS`.
     pub fn get_elapsed_ms(self, now: Instant) -> u64 {
         let unix_ms = self.extrapolate_anchor(now);
-        (unix_ms.saturating_sub(self.last_unix_ms)).min(MAX_COUNTED_OUTAGE_MS)
+        unix_ms
+            .saturating_sub(self.last_unix_ms)
+            .min(MAX_COUNTED_OUTAGE_MS)
     }
 
     fn extrapolate_anchor(self, now: Instant) -> u64 {

@@ -1,7 +1,7 @@
 //! The `[catalog]` section of a replica's configuration.
 
+use coravel_catalog_controller::MonitorConfig;
 use coravel_catalog_raft::ReplicaError;
-use coravel_catalog_state::MonitorConfig;
 use serde::{Deserialize, Serialize};
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 

@@ -361,7 +361,9 @@ impl Dialer {
     /// a host can differ between sites.
     pub fn update_addresses(&self, addresses: &Addresses) {
         let entries = addresses.iter().chain(&*self.configured_addresses);
-        (self.addresses.write()).extend(entries.map(|(host, address)| (*host, address.clone())));
+        self.addresses
+            .write()
+            .extend(entries.map(|(host, address)| (*host, address.clone())));
     }
 
     /// Adds the unknown hosts of a map that may be outdated.

@@ -26,7 +26,11 @@ pub struct Storage {
 
 /// Fails if another root key than that of `anchor` has signed a slot grant of `state`.
 pub fn verify_slot_grants(state: &StateMachine, anchor: &TrustAnchor) -> Result<(), PkiError> {
-    (state.get_map().membership.operators.values())
+    state
+        .get_map()
+        .membership
+        .operators
+        .values()
         .filter_map(|operator| operator.grant.as_ref())
         .try_for_each(|grant| anchor.verify_slot_grant(grant))
 }
@@ -99,7 +103,8 @@ impl Storage {
                 result => result?,
             };
             if let Some(cluster) = record.cluster {
-                (anchor.check_cluster_id(cluster))
+                anchor
+                    .check_cluster_id(cluster)
                     .map_err(|error| build_foreign_error(&directory, error))?;
             }
             let quarantine = Quarantine::for_replica(directory.get_path(), record.id);
@@ -142,7 +147,7 @@ impl Storage {
                         }
                     }
                 };
-                let position = quarantine.find_last_commit().map(|it| it.position);
+                let position = quarantine.find_last_commit().map(|commit| commit.position);
                 wait_until_refillable(&directory, dialer, &record, position, &reason).await?;
             }
             retire_files(&directory, record).await?;
@@ -177,7 +182,9 @@ impl Storage {
         let applied = *state_store.subscribe_applied().borrow();
         let record_position = |error: &ReplicaError| {
             let quarantine = Quarantine::for_replica(directory.get_path(), record.id);
-            let recorded_index = quarantine.find_last_commit().map(|it| it.position.index);
+            let recorded_index = quarantine
+                .find_last_commit()
+                .map(|commit| commit.position.index);
             if find_fault(error).is_some()
                 && let Some(position) = read_position(&state)
                 && Some(position.index) > recorded_index
@@ -188,7 +195,9 @@ impl Storage {
             }
         };
         let open_log = || LogStore::open(directory.clone(), record, applied);
-        let log = (directory.detect_bad_sector(open_log)).inspect_err(record_position)?;
+        let log = directory
+            .detect_bad_sector(open_log)
+            .inspect_err(record_position)?;
         Ok(Self {
             directory,
             state,
@@ -210,7 +219,7 @@ async fn wait_until_refillable(
     integrity::wait_for_refill_space(directory).await?;
     let incarnation = position
         .filter(|_| record.group.is_none())
-        .map(|it| it.incarnation);
+        .map(|position| position.incarnation);
     let leader = integrity::wait_for_healthy_quorum(dialer, record, incarnation, reason).await;
     if let Some((history, position)) = leader.history.zip(position)
         && history.has_replaced_position(position)

@@ -6,6 +6,7 @@
 mod fixture;
 
 use clap::Parser;
+use coravel_catalog_controller::*;
 use coravel_catalog_state::*;
 use coravel_protocol::command::{Operation, Precondition};
 use coravel_protocol::query::*;
@@ -102,10 +103,9 @@ impl Workload {
         let through_unix_ms = self.catalog.unix_ms;
         for index in 0..GATEWAY_COUNT {
             // Forty of these remove the outcomes of one load batch.
-            (self
-                .catalog
-                .apply_internal(InternalCommand::Trim { through_unix_ms }))
-            .unwrap();
+            self.catalog
+                .apply_internal(InternalCommand::Trim { through_unix_ms })
+                .unwrap();
             let writer = self.catalog.open_lease(GatewayId { index, ..GATEWAY });
             self.writers.push(writer);
         }
@@ -291,7 +291,7 @@ fn measure_monitor(machine: &StateMachine) {
         map.nodes.len()
     );
     for operator in 0..3 {
-        for &node in map.nodes.keys().filter(|it| it.operator.0 == operator) {
+        for &node in map.nodes.keys().filter(|node| node.operator.0 == operator) {
             let stream = monitor.handle_stream_opened(node, now);
             monitor.handle_stream_closed(node, stream, now);
         }

@@ -4,12 +4,14 @@
 
 use crate::error::StateResult;
 use crate::keys::Key;
-use crate::machine::BRANCHES_ROW;
-use crate::tables::{RawTable, Tables};
+use crate::tables::Tables;
+use crate::tables::{META, Table};
 use coravel_protocol::history::{Branch, BranchId};
 use coravel_types::CommitIndex;
 use minicbor::{Decode, Encode};
 use std::ops::Range;
+
+pub(crate) const BRANCHES_ROW: (Table<Branches>, u8) = (META.with_value_type(), 6);
 
 /// Changing it needs a feature level.
 const MAX_BRANCH_COUNT: usize = 1024;
@@ -38,7 +40,7 @@ impl Branches {
     }
 
     pub fn get_last_branch(&self) -> Branch {
-        self.0.last().map(|it| it.1).unwrap_or_default()
+        self.0.last().map(|entry| entry.1).unwrap_or_default()
     }
 
     /// Returns whether a branch starts within `indexes`, so that commits may have been lost there.
@@ -67,7 +69,7 @@ impl Branches {
     }
 }
 
-impl<T: RawTable> Tables<T> {
+impl Tables {
     pub(crate) fn read_branches(&self) -> StateResult<Branches> {
         let row = self.get(BRANCHES_ROW.0, &Key::from_integer(BRANCHES_ROW.1))?;
         Ok(row.unwrap_or_default())

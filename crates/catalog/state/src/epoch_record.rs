@@ -2,10 +2,10 @@
 
 use crate::error::StateResult;
 use crate::keys::Key;
-use crate::machine::StateMachine;
-use crate::tables::{META, RawTable, Table, Tables};
+use crate::tables::{META, Table, Tables};
 use coravel_protocol::head::LeaseEpoch;
 use coravel_protocol::history::BranchPosition;
+use coravel_protocol::lock_digests::LockDigests;
 use coravel_protocol::roster::Rosters;
 use coravel_types::{CatalogIncarnation, ClusterMap, CommitIndex};
 use minicbor::{Decode, Encode};
@@ -39,7 +39,7 @@ pub struct EpochRecord {
     pub accepted_index: Option<CommitIndex>,
 }
 
-impl<T: RawTable> Tables<T> {
+impl Tables {
     pub(crate) fn read_epoch_record(&self) -> StateResult<Option<EpochRecord>> {
         self.get(EPOCH_ROW.0, &Key::from_integer(EPOCH_ROW.1))
     }
@@ -50,26 +50,6 @@ pub struct HeadState {
     pub position: BranchPosition,
     pub map: Arc<ClusterMap>,
     pub allow_shared_hosts: bool,
+    pub lock_digests: Option<LockDigests>,
     pub record: Option<Arc<EpochRecord>>,
-}
-
-impl StateMachine {
-    pub fn get_head_state(&self) -> HeadState {
-        let state = &self.get_view().state;
-        HeadState {
-            position: BranchPosition {
-                incarnation: state.header.incarnation,
-                index: state.header.index,
-                branch: Some(state.branch),
-            },
-            map: state.map.clone(),
-            allow_shared_hosts: state.header.allow_shared_hosts,
-            record: state.epoch_record.clone(),
-        }
-    }
-
-    /// Returns `None` until the first epoch starts. It reads no row.
-    pub fn get_epoch_record(&self) -> Option<Arc<EpochRecord>> {
-        self.get_view().state.epoch_record.clone()
-    }
 }

@@ -55,15 +55,15 @@ convert_database_errors!(
     TransactionError
 );
 
-pub(crate) type StateResult<T> = Result<T, StateError>;
+pub type StateResult<T> = Result<T, StateError>;
 
 /// Why a command or query did not succeed.
-pub(crate) enum Failure {
+pub enum Failure {
     Refused(Refusal),
     State(StateError),
 }
 
-pub(crate) type RequestResult<T> = Result<T, Failure>;
+pub type RequestResult<T> = Result<T, Failure>;
 
 impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
@@ -78,7 +78,7 @@ impl From<StateError> for Failure {
 }
 
 /// Separates the caller's outcome from a failure of the store.
-pub(crate) fn extract_outcome<T>(result: RequestResult<T>) -> StateResult<Result<T, Refusal>> {
+pub fn extract_outcome<T>(result: RequestResult<T>) -> StateResult<Result<T, Refusal>> {
     match result {
         Ok(value) => Ok(Ok(value)),
         Err(Failure::Refused(refusal)) => Ok(Err(refusal)),
@@ -87,6 +87,7 @@ pub(crate) fn extract_outcome<T>(result: RequestResult<T>) -> StateResult<Result
 }
 
 /// Returns `Refusal::InvalidRequest` with the formatted reason unless the condition holds.
+#[macro_export]
 macro_rules! ensure_valid {
     ($condition:expr, $($reason:tt)+) => {
         let is_valid: bool = $condition;

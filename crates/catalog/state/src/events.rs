@@ -5,8 +5,8 @@
 
 use crate::error::StateResult;
 use crate::keys::Key;
-use crate::machine::View;
-use crate::tables::{EVENTS, META, RawTable, Table, Tables, WriteTables};
+use crate::tables::{EVENTS, META, Table, Tables, WriteTables};
+use crate::view::View;
 use coravel_protocol::command::{AdminCommand, Command};
 use coravel_protocol::erasure::ErasureCommand;
 use coravel_protocol::events::{Action, Event, EventKind, EventPage, Loss};
@@ -61,7 +61,7 @@ fn build_event_key((class, number): Partition, sequence: u64) -> Key {
         .add_integer(sequence)
 }
 
-impl WriteTables<'_> {
+impl WriteTables {
     /// Ignores the start of a loss that is open, and the end of one that is not.
     pub fn append_events(&mut self, index: CommitIndex, events: &[Event]) -> StateResult<()> {
         let mut state = self.read_event_log_state()?;
@@ -86,7 +86,7 @@ impl WriteTables<'_> {
     }
 }
 
-impl<T: RawTable> Tables<T> {
+impl Tables {
     fn read_event_log_state(&self) -> StateResult<EventLogState> {
         let row = self.get(EVENT_LOG_ROW.0, &Key::from_integer(EVENT_LOG_ROW.1))?;
         Ok(row.unwrap_or_default())

@@ -1,7 +1,7 @@
 //! Per-group totals, held in memory so that polling an unchanged group reads no table.
 
 use crate::error::StateResult;
-use crate::tables::{GROUP_SUMMARIES, ReadTables};
+use crate::tables::{GROUP_SUMMARIES, Tables};
 use coravel_types::{CommitIndex, GroupId};
 use minicbor::{Decode, Encode};
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::sync::Arc;
 const CHUNK_SIZE: usize = 64;
 
 #[derive(Clone, Copy, Debug, Default, Encode, Decode)]
-pub(crate) struct GroupSummary {
+pub struct GroupSummary {
     #[n(0)]
     pub live_count: u64,
     /// The size of the live segments' slot 2 projections.
@@ -25,10 +25,10 @@ pub(crate) struct GroupSummary {
 
 /// A copy-on-write array: a batch copies only the chunks that it changes.
 #[derive(Clone, Default)]
-pub(crate) struct GroupSummaries(Vec<Arc<[GroupSummary; CHUNK_SIZE]>>);
+pub struct GroupSummaries(Vec<Arc<[GroupSummary; CHUNK_SIZE]>>);
 
 impl GroupSummaries {
-    pub fn load(tables: &ReadTables) -> StateResult<Self> {
+    pub(crate) fn load(tables: &Tables) -> StateResult<Self> {
         let mut summaries = Self::default();
         for (key, summary) in tables.list_all_rows(GROUP_SUMMARIES)? {
             let group = GroupId(GROUP_SUMMARIES.decode_key(&key, |key| key.read_integer())?);
@@ -43,7 +43,7 @@ impl GroupSummaries {
         chunk.map_or_else(GroupSummary::default, |chunk| chunk[index % CHUNK_SIZE])
     }
 
-    pub fn get_mut(&mut self, group: GroupId) -> &mut GroupSummary {
+    pub(crate) fn get_mut(&mut self, group: GroupId) -> &mut GroupSummary {
         let index = usize::from(group.0);
         while self.0.len() <= index / CHUNK_SIZE {
             self.0.push(Arc::new([GroupSummary::default(); CHUNK_SIZE]));

@@ -178,12 +178,16 @@ impl Key {
     }
 
     pub fn for_part_date_marker(part_key: &Self, signer: u32) -> Self {
-        (part_key.clone()).hash_with_signer(MarkerKind::ReplacedPartDate, signer)
+        part_key
+            .clone()
+            .hash_with_signer(MarkerKind::ReplacedPartDate, signer)
     }
 
     /// `row_key` is the key of a bucket or a setting, or from `for_version_dates`.
     pub fn for_bucket_date_marker(row_key: &Self, signer: u32) -> Self {
-        (row_key.clone()).hash_with_signer(MarkerKind::BucketDate, signer)
+        row_key
+            .clone()
+            .hash_with_signer(MarkerKind::BucketDate, signer)
     }
 
     fn hash_with_signer(self, kind: MarkerKind, signer: u32) -> Self {
@@ -246,7 +250,9 @@ impl KeyReader<'_> {
         let (&size, rest) = self.0.split_first()?;
         let (bytes, rest) = rest.split_at_checked(size.into())?;
         self.0 = rest;
-        let value = (bytes.iter()).fold(0, |value, &byte| value << 8 | u64::from(byte));
+        let value = bytes
+            .iter()
+            .fold(0, |value, &byte| value << 8 | u64::from(byte));
         value.try_into().ok()
     }
 

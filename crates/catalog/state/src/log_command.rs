@@ -7,6 +7,7 @@ use crate::maintenance::MaintenanceTurns;
 use coravel_protocol::command::Command;
 use coravel_protocol::events::Event;
 use coravel_protocol::history::Branch;
+use coravel_protocol::lock_digests::LockDigests;
 use coravel_types::{
     CatalogHostId, CatalogIncarnation, CommitIndex, DiskIncarnation, FeatureLevel, GatewayId,
     GroupId, HospitalId, Identity, LeaseId, MapDelta, NodeId, OperatorId, SegmentId,
@@ -87,7 +88,7 @@ pub enum InternalCommand {
     #[n(7)]
     SetLimits(#[n(0)] Limits),
     #[n(8)]
-    ReleasePreviousOwners(#[n(0)] Vec<Release>),
+    ReleasePreviousOwners(#[n(0)] Vec<OwnerRelease>),
     /// The operator holds every live segment committed before `granted_at`.
     #[n(9)]
     FinishRebuild {
@@ -191,6 +192,9 @@ pub enum InternalCommand {
         #[n(0)]
         through_unix_ms: u64,
     },
+    /// From `LOCK_DIGEST_LEVEL`. Those of a lost head. Each hospital whose digest differs has lost locks.
+    #[n(450)]
+    AdoptLockDigests(#[n(0)] Box<LockDigests>),
 }
 
 /// Apply gives the new version, and each changed assignment and slot holder, the command's index.
@@ -204,7 +208,7 @@ pub struct MapChange {
 
 /// The evidence that releases a group's previous owners in the slot of `owner` (I9).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Release {
+pub struct OwnerRelease {
     #[n(0)]
     pub group: GroupId,
     #[n(1)]

@@ -1,34 +1,33 @@
 //! The state machine's handle: opening, applying batches and publishing read views.
 
-use crate::apply::Batch;
+use crate::apply::ApplyTransaction;
 use crate::branches::Branches;
-use crate::epoch_record::EpochRecord;
 use crate::error::{StateError, StateResult, extract_outcome};
 use crate::fault::{FaultLatch, StorageFault};
 use crate::format1::database::{open_format1, stream_snapshot};
-use crate::group_summary::GroupSummaries;
-use crate::keys::{Key, KeyReader};
+use crate::keys::Key;
 use crate::lineage::Lineage;
 use crate::log_command::LogCommand;
-use crate::map_store::load_map;
-use crate::records::Header;
+use crate::meta_rows::{FORMAT_VERSION, RAFT_METADATA_ROW, STATE_HASH_ROW, VERSION_ROW};
 use crate::row_ranges::{RangeChanges, RowHashes, RowRanges};
 use crate::snapshot::{Snapshot, import_tables};
 use crate::state_file::{StateFile, open_database};
 use crate::state_hash::{HashHistory, RunningHashes, Scrub, StateHash};
-use crate::tables::{META, ReadTables, Table, WriteTables};
+use crate::tables::{Row, TABLE_NAMES, Table, Tables, WriteTables, get_definition};
+use crate::transaction::{Durability, begin_transaction};
+use crate::view::{FREED_BYTES_TABLE, View};
 use arc_swap::ArcSwap;
-use coravel_protocol::catalog::{Acknowledgement, CommandOutcome, QueryOutcome};
-use coravel_protocol::command::{CatalogPosition, Mutation, RequestId};
+use coravel_protocol::catalog::{
+    Acknowledgement, CatalogFailure, CatalogReply, CommandOutcome, QueryOutcome,
+};
+use coravel_protocol::command::{CatalogPosition, Mutation, MutationOrder, RequestId};
 use coravel_protocol::history::{BranchId, BranchPosition};
 use coravel_protocol::query::Query;
-use coravel_types::{ClusterMap, CommitIndex, FeatureRange, HospitalId, Identity};
-use minicbor::bytes::ByteVec;
+use coravel_types::tagged::encode_value;
+use coravel_types::{ClusterMap, CommitIndex, HospitalId, Identity};
+use minicbor::Encode;
 use parking_lot::Mutex;
-use redb::{
-    Database, ReadableDatabase, ReadableTable, TableDefinition, TableError, WriteTransaction,
-};
-use std::collections::BTreeMap;
+use redb::{Database, ReadableDatabase, ReadableTable, WriteTransaction};
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
 use std::ops::ControlFlow;
@@ -36,122 +35,10 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-/// Version of the database and snapshot formats.
-pub const FORMAT_VERSION: u32 = 2;
-
-pub(crate) const VERSION_ROW: (Table<u32>, u8) = (META.with_value_type(), 0);
-pub(crate) const HEADER_ROW: (Table<Header>, u8) = (META.with_value_type(), 1);
-pub(crate) const RAFT_METADATA_ROW: (Table<ByteVec>, u8) = (META.with_value_type(), 2);
-pub(crate) const TIME_ROW: (Table<u64>, u8) = (META.with_value_type(), 3);
-pub(crate) const STATE_HASH_ROW: (Table<StateHash>, u8) = (META.with_value_type(), 4);
-pub(crate) const LINEAGE_ROW: (Table<Lineage>, u8) = (META.with_value_type(), 5);
-pub(crate) const BRANCHES_ROW: (Table<Branches>, u8) = (META.with_value_type(), 6);
-
-/// `View::freed_bytes` at the last checkpoint. It describes one file, so no snapshot has it.
-const FREED_BYTES_TABLE: TableDefinition<(), u64> = TableDefinition::new("FREED_BYTES");
-
-/// Returns whether the state hash omits a row.
-pub(crate) fn is_local_row(table_index: usize, key: &[u8]) -> bool {
-    let local_keys = [VERSION_ROW.1, RAFT_METADATA_ROW.1, STATE_HASH_ROW.1];
-    table_index == META.get_index()
-        && KeyReader(key)
-            .read_integer()
-            .is_some_and(|number| local_keys.contains(&number))
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Durability {
-    /// A crash rolls the state back to the last `Immediate` batch. Until the next one, the
-    /// database cannot reuse the pages of that state.
-    Deferred,
-    /// This batch and all earlier ones are on disk when `apply_batch` returns.
-    Immediate,
-}
-
-/// The part of the state that is also held in memory.
-#[derive(Clone)]
-pub(crate) struct CachedState {
-    pub header: Header,
-    pub map: Arc<ClusterMap>,
-    pub groups: GroupSummaries,
-    pub branch: BranchId,
-    pub epoch_record: Option<Arc<EpochRecord>>,
-    /// The greatest `unix_ms` of any command.
-    pub unix_ms: Option<u64>,
-    /// The number of buckets of each hospital that has created one since the state was loaded.
-    pub bucket_counts: Arc<BTreeMap<HospitalId, usize>>,
-}
-
-/// The immutable state after one batch.
-pub(crate) struct View {
-    pub tables: ReadTables,
-    pub state: CachedState,
-    state_hash: StateHash,
-    freed_bytes: u64,
-    /// Last, so that the tables are closed before the database.
-    file: Arc<StateFile>,
-}
-
-impl View {
-    fn load(file: StateFile) -> StateResult<Self> {
-        let transaction = file.database.begin_read()?;
-        let tables = ReadTables::open_for_reading(&transaction)?;
-        let freed_bytes = match transaction.open_table(FREED_BYTES_TABLE) {
-            Err(TableError::TableDoesNotExist(_)) => 0,
-            table => table?.get(())?.map_or(0, |row| row.value()),
-        };
-        let header = tables.get(HEADER_ROW.0, &Key::from_integer(HEADER_ROW.1))?;
-        let state = CachedState {
-            header: header.unwrap_or_default(),
-            map: Arc::new(load_map(&tables)?),
-            groups: GroupSummaries::load(&tables)?,
-            branch: tables.read_branches()?.get_last_branch().id,
-            unix_ms: tables.get(TIME_ROW.0, &Key::from_integer(TIME_ROW.1))?,
-            bucket_counts: Arc::default(),
-            epoch_record: tables.read_epoch_record()?.map(Arc::new),
-        };
-        FeatureRange::READABLE.check_level(state.map.membership.feature_level)?;
-        let (table, key) = STATE_HASH_ROW;
-        Ok(Self {
-            state_hash: tables.get_required(table, &Key::from_integer(key))?,
-            tables,
-            state,
-            freed_bytes,
-            file: Arc::new(file),
-        })
-    }
-
-    pub fn get_state_hash(&self) -> (CommitIndex, StateHash) {
-        (self.state.header.index, self.state_hash)
-    }
-
-    fn hash_rows(&self, ranges: &RowRanges) -> StateResult<RowHashes> {
-        Ok(RowHashes {
-            index: self.state.header.index,
-            state_hash: self.state_hash,
-            rows_hash: ranges.hash_rows(&self.tables)?,
-        })
-    }
-
-    /// Records a fault unless `rows_hash`, recomputed from this view's rows, is its state hash.
-    pub fn check_rows_hash(&self, rows_hash: StateHash, faults: &FaultLatch) -> StateResult<()> {
-        let (index, expected) = self.get_state_hash();
-        if rows_hash != expected {
-            faults.record_fault(StorageFault::Corrupt(format!(
-                "the rows at commit index {index} have the hash {rows_hash:?}, expected {expected:?}"
-            )));
-        }
-        faults.check_faults()
-    }
-
-    pub fn get_raft_metadata(&self) -> StateResult<Option<Vec<u8>>> {
-        let (table, key) = RAFT_METADATA_ROW;
-        Ok(self
-            .tables
-            .get(table, &Key::from_integer(key))?
-            .map(Vec::from))
-    }
-}
+/// From this size on, `is_flush_due` asks for a flush of the write buffer.
+const FLUSH_THRESHOLD_BYTES: usize = 512 << 10;
+/// From this size on, `apply_batch` flushes the write buffer itself.
+const MAX_BUFFER_BYTES: usize = 8 << 20;
 
 /// The catalog's state. Methods block on the disk. Queries run concurrently with each other and
 /// with `apply_batch`, and see whole batches.
@@ -162,6 +49,8 @@ struct Shared {
     path: PathBuf,
     cache_size_bytes: usize,
     view: ArcSwap<View>,
+    /// Held while the database changes. It is taken before `scrub`.
+    flush_lock: Mutex<()>,
     /// Also the writer's lock: whoever replaces `view` holds it.
     scrub: Mutex<Scrub>,
     is_scrubbed: AtomicBool,
@@ -169,6 +58,47 @@ struct Shared {
     /// Changed only under the writer's lock.
     tracked_ranges: Mutex<Vec<Weak<RangeChanges>>>,
     faults: FaultLatch,
+}
+
+impl Shared {
+    fn store_buffer(&self, durability: Durability) -> StateResult<()> {
+        let _flush_guard = self.flush_lock.lock();
+        let stored = self.view.load_full();
+        let database = &stored.file.database;
+        let transaction = begin_transaction(database, durability)?;
+        stored.tables.buffer.store_changes(&transaction)?;
+        if durability == Durability::Immediate {
+            transaction
+                .open_table(FREED_BYTES_TABLE)?
+                .insert((), stored.freed_bytes)?;
+        }
+        transaction.commit()?;
+        let mut tables = Tables::open(&database.begin_read()?)?;
+        let writer_guard = self.scrub.lock();
+        let latest = self.view.load_full();
+        tables.buffer = latest
+            .tables
+            .buffer
+            .select_later_changes(&stored.tables.buffer);
+        self.view.store(Arc::new(View {
+            tables,
+            ..View::clone(&latest)
+        }));
+        // The stored changes are freed without the lock.
+        drop(writer_guard);
+        Ok(())
+    }
+}
+
+impl Drop for Shared {
+    /// Closing the database makes its transactions durable, so the next start replays no entry.
+    fn drop(&mut self) {
+        let has_changes = self.view.load().tables.buffer.get_size_bytes() > 0;
+        if has_changes && self.faults.check_faults().is_ok() && !std::thread::panicking() {
+            // After an error the Raft log still has the batches.
+            drop(self.store_buffer(Durability::Deferred));
+        }
+    }
 }
 
 /// Follows the hash of some rows through later commands. Two replicas can so compare them at a
@@ -206,6 +136,7 @@ impl StateMachine {
         Ok(Self(Arc::new(Shared {
             path: path.to_owned(),
             cache_size_bytes,
+            flush_lock: Mutex::default(),
             scrub: Mutex::default(),
             is_scrubbed: AtomicBool::new(false),
             hash_history: Mutex::new(HashHistory::new(view.get_state_hash())),
@@ -228,7 +159,7 @@ impl StateMachine {
         operation().map_err(|error| self.0.faults.resolve_error(error))
     }
 
-    /// Applies `commands` and stores `raft_metadata` in one transaction. Each command, refused or
+    /// Applies `commands` and stores `raft_metadata` atomically. Each command, refused or
     /// not, advances the commit index by one. The state does not depend on batch boundaries.
     pub fn apply_batch(
         &self,
@@ -237,37 +168,52 @@ impl StateMachine {
         durability: Durability,
     ) -> Result<Vec<CommandOutcome>, StateError> {
         self.run_guarded(|| {
-            let result = self.commit_batch(commands, raft_metadata, durability);
+            let result = self.buffer_batch(commands, raft_metadata);
             // Every restart would apply the same command, and fail before any other check runs.
             if let Err(error @ StateError::Corrupt { .. }) = &result {
                 let fault = StorageFault::Corrupt(error.to_string());
                 self.0.faults.record_fault(fault);
             }
-            result
+            let outcomes = result?;
+            if durability == Durability::Immediate || self.get_buffer_bytes() >= MAX_BUFFER_BYTES {
+                self.0.store_buffer(durability)?;
+            }
+            Ok(outcomes)
         })
     }
 
-    fn commit_batch(
+    fn get_buffer_bytes(&self) -> usize {
+        self.0.view.load().tables.buffer.get_size_bytes()
+    }
+
+    /// Returns whether to call `flush_buffer`, so that no later batch has to wait for a flush.
+    pub fn is_flush_due(&self) -> bool {
+        self.get_buffer_bytes() >= FLUSH_THRESHOLD_BYTES
+    }
+
+    /// Moves the applied batches from memory to the database. Batches and queries may run meanwhile.
+    pub fn flush_buffer(&self, durability: Durability) -> Result<(), StateError> {
+        self.run_guarded(|| self.0.store_buffer(durability))
+    }
+
+    fn buffer_batch(
         &self,
         commands: &[LogCommand],
         raft_metadata: &[u8],
-        durability: Durability,
     ) -> StateResult<Vec<CommandOutcome>> {
         let mut scrub = self.0.scrub.lock();
-        let (file, state, state_hash) = {
-            let view = self.get_view();
-            (view.file.clone(), view.state.clone(), view.state_hash)
-        };
-        let transaction = begin_transaction(&file.database, durability)?;
+        let previous = self.get_view();
         let mut tracked_ranges = self.0.tracked_ranges.lock();
         tracked_ranges.retain(|changes| changes.strong_count() > 0);
         let hashes = RunningHashes {
-            state_hash,
+            state_hash: previous.state_hash,
             scrub: scrub.clone(),
             growth_bytes: 0,
             changes: (!tracked_ranges.is_empty()).then(Vec::new),
         };
-        let mut batch = Batch::new(WriteTables::open_for_writing(&transaction, hashes)?, state);
+        let tables = previous.tables.clone();
+        let mut batch =
+            ApplyTransaction::new(WriteTables { tables, hashes }, previous.state.clone());
         let (mut outcomes, mut command_hashes, mut command_changes) = (vec![], vec![], vec![]);
         for command in commands {
             outcomes.push(batch.apply_command(command)?);
@@ -280,18 +226,15 @@ impl StateMachine {
         tables.insert(table, &Key::from_integer(key), &raft_metadata)?;
         let ((table, key), state_hash) = (STATE_HASH_ROW, tables.hashes.state_hash);
         tables.insert(table, &Key::from_integer(key), &state_hash)?;
-        let hashes = tables.into_hashes();
-        let freed_bytes = (self.get_freed_bytes()).saturating_add_signed(-hashes.growth_bytes);
-        if durability == Durability::Immediate {
-            (transaction.open_table(FREED_BYTES_TABLE)?).insert((), freed_bytes)?;
-        }
-        transaction.commit()?;
+        let WriteTables { tables, hashes } = tables;
         let view = Arc::new(View {
-            tables: ReadTables::open_for_reading(&file.database.begin_read()?)?,
+            tables,
             state,
             state_hash,
-            freed_bytes,
-            file,
+            freed_bytes: previous
+                .freed_bytes
+                .saturating_add_signed(-hashes.growth_bytes),
+            file: previous.file.clone(),
         });
         *scrub = hashes.scrub;
         let mut history = self.0.hash_history.lock();
@@ -300,7 +243,9 @@ impl StateMachine {
         }
         drop(history);
         for ranges in tracked_ranges.iter().filter_map(Weak::upgrade) {
-            (command_changes.iter()).for_each(|changes| ranges.append_command(changes));
+            command_changes
+                .iter()
+                .for_each(|changes| ranges.append_command(changes));
         }
         self.0.view.store(view);
         Ok(outcomes)
@@ -352,7 +297,7 @@ impl StateMachine {
             let mut scrub = self.0.scrub.lock();
             let (view, mut advanced) = (self.get_view(), std::mem::take(&mut *scrub));
             advanced.add_next_rows(&view.tables)?;
-            let Some(rows_hash) = advanced.get_result(&view.tables) else {
+            let Some(rows_hash) = advanced.get_result() else {
                 *scrub = advanced;
                 return Ok(ControlFlow::Continue(()));
             };
@@ -403,14 +348,23 @@ impl StateMachine {
     }
 
     /// Returns the reply to a mutation that has succeeded under an open lease.
-    pub fn build_acknowledgement(&self, id: RequestId) -> Result<Acknowledgement, StateError> {
+    pub fn build_acknowledgement(
+        &self,
+        id: RequestId,
+        order: MutationOrder,
+    ) -> Result<CatalogReply<Acknowledgement>, StateError> {
         let record = self.run_guarded(|| self.0.view.load().tables.find_mutation_record(id))?;
         let record = record.unwrap_or_default();
-        Ok(Acknowledgement {
+        // Later commands can close the lease and trim its outcomes, which hold the date and version ID.
+        if matches!(order, MutationOrder::Ticket(_)) && record.date_unix_ms.is_none() {
+            let reason = "the mutation's upload lease closed before its outcome was read".into();
+            return Ok(Err(CatalogFailure::OutcomeUnknown { reason }));
+        }
+        Ok(Ok(Acknowledgement {
             position: self.get_branch_position(),
             date_unix_ms: record.date_unix_ms,
             versions: record.versions,
-        })
+        }))
     }
 
     /// Refuses `mutation` unless its keys have the form of their bucket in the last applied batch.
@@ -474,7 +428,9 @@ impl StateMachine {
         max_segment_count: usize,
     ) -> Result<Option<QueryOutcome>, StateError> {
         self.run_guarded(|| {
-            let result = (self.get_view()).run_bounded_query(caller, query, max_segment_count);
+            let result = self
+                .get_view()
+                .run_bounded_query(caller, query, max_segment_count);
             extract_outcome(result).map(Result::transpose)
         })
     }
@@ -489,6 +445,7 @@ impl StateMachine {
     pub fn import_snapshot(&self, reader: impl Read) -> Result<(), StateError> {
         let Shared { path, faults, .. } = &*self.0;
         self.run_guarded(|| {
+            let _flush_guard = self.0.flush_lock.lock();
             let mut scrub = self.0.scrub.lock();
             let view = replace_database(path, self.0.cache_size_bytes, faults, reader)?;
             *scrub = Scrub::default();
@@ -499,7 +456,7 @@ impl StateMachine {
         })
     }
 
-    pub(crate) fn get_view(&self) -> Arc<View> {
+    pub fn get_view(&self) -> Arc<View> {
         self.0.view.load_full()
     }
 }
@@ -547,36 +504,35 @@ fn build_imported_view(file: StateFile, reader: impl Read) -> StateResult<View> 
     View::load(file)
 }
 
-pub(crate) fn begin_transaction(
-    database: &Database,
-    durability: Durability,
-) -> StateResult<WriteTransaction> {
-    let mut transaction = database.begin_write()?;
-    match durability {
-        Durability::Deferred => transaction.set_durability(redb::Durability::None)?,
-        // Stores the allocator state. Without it, opening after a crash reads the whole file.
-        Durability::Immediate => transaction.set_quick_repair(true),
-    }
-    Ok(transaction)
-}
-
 /// Creates the tables, the format version and the state hash if absent, checks the version, syncs
 /// the file, and returns the stored state hash.
 fn initialize_database(database: &Database, initial_hash: StateHash) -> StateResult<StateHash> {
     let transaction = begin_transaction(database, Durability::Immediate)?;
-    let mut tables = WriteTables::open_for_writing(&transaction, RunningHashes::default())?;
-    let (table, key) = (VERSION_ROW.0, Key::from_integer(VERSION_ROW.1));
-    match tables.get(table, &key)? {
-        None => tables.insert(table, &key, &FORMAT_VERSION)?,
-        Some(FORMAT_VERSION) => {}
-        Some(version) => return Err(StateError::FormatVersion(version)),
+    for name in TABLE_NAMES {
+        transaction.open_table(get_definition(name))?;
     }
-    let (table, key) = (STATE_HASH_ROW.0, Key::from_integer(STATE_HASH_ROW.1));
-    let state_hash = tables.get(table, &key)?.unwrap_or(initial_hash);
-    tables.insert(table, &key, &state_hash)?;
-    drop(tables);
+    let version = initialize_row(&transaction, VERSION_ROW, FORMAT_VERSION)?;
+    if version != FORMAT_VERSION {
+        return Err(StateError::FormatVersion(version));
+    }
+    let state_hash = initialize_row(&transaction, STATE_HASH_ROW, initial_hash)?;
     transaction.commit()?;
     Ok(state_hash)
+}
+
+/// Stores `value` unless the row exists, and returns the row's value.
+fn initialize_row<V: Row + Encode<()>>(
+    transaction: &WriteTransaction,
+    (table, key): (Table<V>, u8),
+    value: V,
+) -> StateResult<V> {
+    let mut rows = transaction.open_table(get_definition(TABLE_NAMES[table.get_index()]))?;
+    let key = Key::from_integer(key);
+    if let Some(row) = rows.get(key.as_bytes())? {
+        return table.decode_value(row.value());
+    }
+    rows.insert(key.as_bytes(), &encode_value(&value)[..])?;
+    Ok(value)
 }
 
 fn get_import_path(path: &Path) -> PathBuf {

@@ -5,7 +5,7 @@
 
 use crate::error::StateResult;
 use crate::keys::Key;
-use crate::tables::{META, RawTable, Table, Tables, WriteTables};
+use crate::tables::{META, Table, Tables, WriteTables};
 use coravel_types::{ClusterMap, Identity, NodeId, OperatorId};
 use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,7 +29,7 @@ pub struct MaintenanceTurn {
 }
 
 /// Returns the nodes of every operator on each host that has an unrevoked node of `announced_nodes`.
-pub(crate) fn list_stopping_nodes(
+pub fn list_stopping_nodes(
     map: &ClusterMap,
     announced_nodes: &BTreeSet<NodeId>,
 ) -> BTreeSet<NodeId> {
@@ -43,7 +43,7 @@ pub(crate) fn list_stopping_nodes(
         .collect()
 }
 
-impl<T: RawTable> Tables<T> {
+impl Tables {
     pub(crate) fn read_maintenance_nodes(&self) -> StateResult<BTreeSet<NodeId>> {
         Ok(self.read_maintenance()?.into_keys().collect())
     }
@@ -59,7 +59,7 @@ impl<T: RawTable> Tables<T> {
     }
 }
 
-impl WriteTables<'_> {
+impl WriteTables {
     pub(crate) fn set_maintenance_turns(&mut self, turns: &MaintenanceTurns) -> StateResult<()> {
         self.insert(TURNS_ROW.0, &Key::from_integer(TURNS_ROW.1), turns)
     }

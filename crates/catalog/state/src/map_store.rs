@@ -2,22 +2,24 @@
 
 use crate::error::StateResult;
 use crate::keys::Key;
-use crate::tables::{FirstField, MAP_DELTAS, ReadTables, WriteTables};
+use crate::tables::{FirstField, MAP_DELTAS, Tables, WriteTables};
 use coravel_types::{ClusterMap, MapVersion, OperatorId, Slot};
 
-pub(crate) fn load_map(tables: &ReadTables) -> StateResult<ClusterMap> {
+pub(crate) fn load_map(tables: &Tables) -> StateResult<ClusterMap> {
     let mut map = ClusterMap::default();
     for (_, delta) in tables.list_all_rows(MAP_DELTAS)? {
-        (map.apply_delta(delta)).map_err(|error| MAP_DELTAS.build_corruption_error(error))?;
+        map.apply_delta(delta)
+            .map_err(|error| MAP_DELTAS.build_corruption_error(error))?;
     }
     Ok(map)
 }
 
 /// Returns whether `expected` is one of the versions that the stored deltas still describe.
-pub(crate) fn has_stored_version(tables: &ReadTables, expected: &ClusterMap) -> StateResult<bool> {
+pub(crate) fn has_stored_version(tables: &Tables, expected: &ClusterMap) -> StateResult<bool> {
     let mut map = ClusterMap::default();
     for (_, delta) in tables.list_all_rows(MAP_DELTAS)? {
-        (map.apply_delta(delta)).map_err(|error| MAP_DELTAS.build_corruption_error(error))?;
+        map.apply_delta(delta)
+            .map_err(|error| MAP_DELTAS.build_corruption_error(error))?;
         // A rollback reuses version numbers.
         if map.version == expected.version {
             return Ok(map == *expected);
@@ -44,7 +46,9 @@ pub(crate) fn store_map(
 }
 
 /// Returns the slot that `operator` holds at present.
-pub(crate) fn find_held_slot(map: &ClusterMap, operator: OperatorId) -> Option<Slot> {
+pub fn find_held_slot(map: &ClusterMap, operator: OperatorId) -> Option<Slot> {
     let holders = &map.membership.slot_operators;
-    (Slot::ALL.into_iter()).find(|slot| holders[slot.to_index()] == Some(operator))
+    Slot::ALL
+        .into_iter()
+        .find(|slot| holders[slot.to_index()] == Some(operator))
 }

@@ -42,7 +42,7 @@ pub(crate) struct SegmentKey {
 
 /// The scalar state, rewritten by every batch.
 #[derive(Clone, Copy, Debug, Default, Encode, Decode)]
-pub(crate) struct Header {
+pub struct Header {
     #[n(0)]
     pub incarnation: CatalogIncarnation,
     #[n(1)]
@@ -81,7 +81,7 @@ pub(crate) struct Header {
     pub noncurrent_version_count: Option<u64>,
     /// `None` below feature level 8.
     #[cbor(n(16), decode_with = "tagged::decode_strictly")]
-    pub usage_scan: Option<UsageScan>,
+    pub(crate) usage_scan: Option<UsageScan>,
 }
 
 /// The segments that the hospitals' usage counts.
@@ -109,7 +109,7 @@ impl Header {
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]
-pub(crate) struct LeaseRecord {
+pub struct LeaseRecord {
     #[n(0)]
     pub id: LeaseId,
     #[n(1)]
@@ -117,7 +117,7 @@ pub(crate) struct LeaseRecord {
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]
-pub(crate) struct OpenLease {
+pub struct OpenLease {
     #[n(0)]
     pub lease: LeaseRecord,
     #[n(1)]

@@ -5,7 +5,7 @@ use crate::error::{StateError, StateResult};
 use crate::keys::Key;
 use crate::machine::StateMachine;
 use crate::records::{LeaseNumber, LeaseRecord};
-use crate::tables::{LEASES, MARKERS, META, OPEN_LEASES, RawTable, Table, Tables};
+use crate::tables::{LEASES, MARKERS, META, OPEN_LEASES, Table, Tables};
 use crate::validation::check_not_revoked;
 use coravel_types::{CommitIndex, GatewayId, HospitalId, Identity};
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ pub(crate) const ROLLBACKS_ROW: (Table<RollbackReports>, u8) = (META.with_value_
 /// The index of each gateway's last `InternalCommand::RecordRollback`.
 pub(crate) type RollbackReports = BTreeMap<GatewayId, CommitIndex>;
 
-impl<T: RawTable> Tables<T> {
+impl Tables {
     pub(crate) fn read_rollback_reports(&self) -> StateResult<RollbackReports> {
         let row = self.get(ROLLBACKS_ROW.0, &Key::from_integer(ROLLBACKS_ROW.1))?;
         Ok(row.unwrap_or_default())
@@ -29,8 +29,12 @@ impl<T: RawTable> Tables<T> {
         if reports.is_empty() {
             return Ok(false);
         }
-        let owner = (self.get_required(LEASES, &Key::from_integer(lease.0))?).gateway;
-        Ok(reports.keys().any(|it| it.hospital == owner.hospital))
+        let owner = self
+            .get_required(LEASES, &Key::from_integer(lease.0))?
+            .gateway;
+        Ok(reports
+            .keys()
+            .any(|gateway| gateway.hospital == owner.hospital))
     }
 
     /// Returns whether a gateway of `hospital` has not renewed an open lease since the last election.
@@ -67,7 +71,9 @@ impl<T: RawTable> Tables<T> {
         &self,
         unconfirmed_hospitals: &[HospitalId],
     ) -> StateResult<BTreeMap<HospitalId, CommitIndex>> {
-        let open_leases = (self.list_all_rows(OPEN_LEASES)?.into_iter())
+        let open_leases = self
+            .list_all_rows(OPEN_LEASES)?
+            .into_iter()
             .map(|(_, open)| (open.lease, open.renewed_at..CommitIndex(u64::MAX)));
         let (branches, mut elections) = (self.read_branches()?, BTreeMap::new());
         for (lease, indexes) in open_leases.chain(self.list_expired_leases()?) {
@@ -77,7 +83,11 @@ impl<T: RawTable> Tables<T> {
             }
         }
         if let Some(index) = branches.find_last_start(CommitIndex(0)..CommitIndex(u64::MAX)) {
-            elections.extend(unconfirmed_hospitals.iter().map(|&it| (it, index)));
+            elections.extend(
+                unconfirmed_hospitals
+                    .iter()
+                    .map(|&hospital| (hospital, index)),
+            );
         }
         Ok(elections)
     }
@@ -86,10 +96,14 @@ impl<T: RawTable> Tables<T> {
 impl StateMachine {
     /// Returns the gateways that have reported a rollback, except revoked ones.
     pub fn list_rollback_reporters(&self) -> Result<Vec<GatewayId>, StateError> {
-        let reports = (self.get_view().tables.read_rollback_reports())
+        let reports = self
+            .get_view()
+            .tables
+            .read_rollback_reports()
             .map_err(|error| self.get_faults().resolve_error(error))?;
         let map = self.get_map();
-        let is_valid = |it: &GatewayId| check_not_revoked(&map, Identity::Gateway(*it)).is_ok();
+        let is_valid =
+            |gateway: &GatewayId| check_not_revoked(&map, Identity::Gateway(*gateway)).is_ok();
         Ok(reports.into_keys().filter(is_valid).collect())
     }
 }

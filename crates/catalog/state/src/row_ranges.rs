@@ -3,11 +3,12 @@
 use crate::error::StateResult;
 use crate::keys::Key;
 use crate::state_hash::{HashHistory, StateHash};
-use crate::tables::{FINDINGS, GROUP_SUMMARIES, MAP_DELTAS, META, ReadTables};
+use crate::tables::{
+    FINDINGS, GROUP_SUMMARIES, MAP_DELTAS, META, TABLE_NAMES, Tables, build_bounds,
+};
 use coravel_types::CommitIndex;
 use minicbor::{Decode, Encode, bytes::ByteVec};
 use parking_lot::Mutex;
-use redb::ReadableTable;
 use std::cell::RefCell;
 
 thread_local! {
@@ -78,19 +79,26 @@ impl RowRanges {
 
     fn contains_row(&self, table_index: usize, key: &[u8]) -> bool {
         let position = (table_index, key);
-        let index = (self.0).partition_point(|it| (it.table_index, &it.end[..]) <= position);
-        (self.0.get(index)).is_some_and(|it| (it.table_index, &it.start[..]) <= position)
+        let index = self
+            .0
+            .partition_point(|range| (range.table_index, &range.end[..]) <= position);
+        self.0
+            .get(index)
+            .is_some_and(|range| (range.table_index, &range.start[..]) <= position)
     }
 
-    pub(crate) fn hash_rows(&self, tables: &ReadTables) -> StateResult<StateHash> {
+    pub(crate) fn hash_rows(&self, tables: &Tables) -> StateResult<StateHash> {
         let mut sum = StateHash::default();
         for range in &self.0 {
-            let Some(table) = tables.0.get(range.table_index) else {
+            if range.table_index >= TABLE_NAMES.len() {
                 continue;
-            };
-            for row in table.range(&range.start[..]..&range.end[..])? {
-                let (key, value) = row?;
-                let row_hash = StateHash::from_row(range.table_index, key.value(), value.value());
+            }
+            for row in
+                tables.scan_raw_rows(range.table_index, build_bounds(&range.start, &range.end))?
+            {
+                let row = row?;
+                let row_hash =
+                    StateHash::from_row(range.table_index, row.get_key(), row.get_value());
                 sum.add_hash(row_hash);
             }
         }

@@ -4,19 +4,21 @@
 //! the payload and the BLAKE3 hash of the stream up to there, earlier hashes excluded. A payload is
 //! rows in key order, each a size-prefixed key and value. Integers are little-endian `u32`s.
 
+use crate::branches::BRANCHES_ROW;
 use crate::branches::Branches;
 use crate::epoch_record::{EPOCH_ROW, EpochRecord};
 use crate::error::{StateError, StateResult};
 use crate::fault::FaultLatch;
 use crate::format1;
 use crate::keys::Key;
+use crate::lineage::LINEAGE_ROW;
 use crate::lineage::Lineage;
-use crate::machine::{
-    BRANCHES_ROW, Durability, FORMAT_VERSION, HEADER_ROW, LINEAGE_ROW, RAFT_METADATA_ROW, View,
-    begin_transaction,
-};
+use crate::meta_rows::{FORMAT_VERSION, HEADER_ROW, RAFT_METADATA_ROW};
 use crate::state_hash::StateHash;
-use crate::tables::{META, RawTable, TABLE_NAMES, get_definition};
+use crate::tables::{META, TABLE_NAMES, get_definition};
+use crate::transaction::{Durability, begin_transaction};
+use crate::view::View;
+use crate::write_buffer::RawRow;
 use coravel_protocol::command::CatalogPosition;
 use coravel_types::CommitIndex;
 use redb::Database;
@@ -68,7 +70,12 @@ impl Snapshot {
     /// the written rows have the state hash.
     pub fn export_to_writer(&self, writer: impl Write) -> Result<(), StateError> {
         let check_hash = |hash| self.view.check_rows_hash(hash, &self.faults);
-        export_tables(&self.view.tables.0, FORMAT_VERSION, writer, check_hash)
+        let tables = (0..TABLE_NAMES.len()).map(|index| {
+            self.view
+                .tables
+                .scan_raw_rows(index, (Bound::Unbounded, Bound::Unbounded))
+        });
+        export_tables(tables, FORMAT_VERSION, writer, check_hash)
             .map_err(|error| self.faults.resolve_error(error))
     }
 }
@@ -145,8 +152,8 @@ pub fn verify_snapshot(reader: impl Read) -> Result<(), StateError> {
     Ok(())
 }
 
-pub(crate) fn export_tables(
-    tables: &[impl RawTable],
+pub(crate) fn export_tables<'a>(
+    tables: impl Iterator<Item = StateResult<impl Iterator<Item = StateResult<RawRow<'a>>>>>,
     version: u32,
     writer: impl Write,
     check_hash: impl FnOnce(StateHash) -> StateResult<()>,
@@ -157,10 +164,10 @@ pub(crate) fn export_tables(
     stream.write_bytes(&version.to_le_bytes())?;
     let mut payload = Vec::new();
     for (table_index, table) in (0..).zip(tables) {
-        for row in table.iter()? {
-            let (key, value) = row?;
+        for row in table? {
+            let row = row?;
             let row_offset = payload.len();
-            for field in [key.value(), value.value()] {
+            for field in [row.get_key(), row.get_value()] {
                 payload.extend_from_slice(&(field.len() as u32).to_le_bytes());
                 payload.extend_from_slice(field);
             }
@@ -217,7 +224,8 @@ pub(crate) fn import_tables(database: &Database, reader: impl Read) -> StateResu
 }
 
 fn take_field<'a>(rows: &mut &'a [u8]) -> StateResult<&'a [u8]> {
-    let (field, rest) = (rows.split_first_chunk())
+    let (field, rest) = rows
+        .split_first_chunk()
         .and_then(|(size, rest)| rest.split_at_checked(u32::from_le_bytes(*size) as usize))
         .ok_or_else(|| build_snapshot_error("a row exceeds its frame"))?;
     *rows = rest;

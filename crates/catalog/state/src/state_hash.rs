@@ -5,15 +5,15 @@
 
 use crate::error::StateResult;
 use crate::keys::Key;
-use crate::machine::is_local_row;
+use crate::meta_rows::is_local_row;
 use crate::row_ranges::RowChange;
-use crate::tables::ReadTables;
+use crate::tables::{TABLE_NAMES, Tables};
 use coravel_types::CommitIndex;
 use minicbor::encode::{self, Write};
 use minicbor::{Decode, Decoder, Encode, Encoder, bytes::ByteArray, decode};
-use redb::ReadableTable;
 use std::collections::VecDeque;
 use std::fmt;
+use std::ops::Bound;
 use twox_hash::{XxHash3_64, XxHash3_128};
 
 /// A peer that asks about an older command has to compare again later.
@@ -74,23 +74,23 @@ pub(crate) struct Scrub {
 
 impl Scrub {
     /// Returns the hash of all rows once the scrub has passed them.
-    pub fn get_result(&self, tables: &ReadTables) -> Option<StateHash> {
-        (self.table_index == tables.0.len()).then_some(self.sum)
+    pub fn get_result(&self) -> Option<StateHash> {
+        (self.table_index == TABLE_NAMES.len()).then_some(self.sum)
     }
 
     /// Returns about how many calls of `add_next_rows` cover all rows, if they have their usual size.
-    pub fn estimate_step_count(tables: &ReadTables) -> StateResult<u64> {
-        let row_counts = tables.0.iter().map(redb::ReadableTableMetadata::len);
-        Ok(row_counts.sum::<Result<u64, _>>()? / MAX_SCRUB_STEP_ROW_COUNT as u64)
+    pub fn estimate_step_count(tables: &Tables) -> StateResult<u64> {
+        Ok(tables.count_stored_rows()? / MAX_SCRUB_STEP_ROW_COUNT as u64)
     }
 
-    pub fn add_next_rows(&mut self, tables: &ReadTables) -> StateResult<()> {
+    pub fn add_next_rows(&mut self, tables: &Tables) -> StateResult<()> {
         let (mut row_count, mut size_bytes) = (0, 0);
-        while let Some(table) = tables.0.get(self.table_index) {
+        while self.table_index < TABLE_NAMES.len() {
             let start = std::mem::take(&mut self.next_key);
-            for row in table.range(start.as_slice()..)? {
-                let (key, value) = row?;
-                let (key, value) = (key.value(), value.value());
+            let bounds = (Bound::Included(&start[..]), Bound::Unbounded);
+            for row in tables.scan_raw_rows(self.table_index, bounds)? {
+                let row = row?;
+                let (key, value) = (row.get_key(), row.get_value());
                 if row_count >= MAX_SCRUB_STEP_ROW_COUNT || size_bytes >= MAX_SCRUB_STEP_BYTES {
                     self.next_key = key.to_vec();
                     return Ok(());

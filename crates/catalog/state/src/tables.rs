@@ -1,4 +1,4 @@
-//! The database's tables, with typed access for both kinds of transaction.
+//! The database's tables, with typed access to their stored and buffered rows.
 
 use crate::error::{StateError, StateResult};
 use crate::group_summary::GroupSummary;
@@ -6,6 +6,7 @@ use crate::keys::{Key, KeyReader};
 use crate::records::*;
 use crate::row_ranges::{is_recording_reads, record_read};
 use crate::state_hash::RunningHashes;
+use crate::write_buffer::{KeyBounds, RawRow, WriteBuffer, convert_stored_rows};
 use coravel_protocol::command::Refusal;
 use coravel_protocol::events::Event;
 use coravel_protocol::process::ProcessRecord;
@@ -16,8 +17,9 @@ use coravel_protocol::versions::KeyPeriod;
 use coravel_types::tagged::{self, DecodeError};
 use coravel_types::{CommitIndex, HospitalId, MapDelta, SegmentId};
 use minicbor::{Decode, Decoder, Encode, bytes::ByteVec};
-use redb::{ReadTransaction, ReadableTable, TableDefinition, WriteTransaction};
-use std::{iter, marker::PhantomData, ops::Deref};
+use redb::{ReadOnlyTable, ReadTransaction, ReadableTable, ReadableTableMetadata, TableDefinition};
+use std::ops::{Bound, Deref};
+use std::{iter, marker::PhantomData, sync::Arc};
 
 pub(crate) type RawBytes = &'static [u8];
 
@@ -190,47 +192,84 @@ pub(crate) fn get_definition(name: &str) -> TableDefinition<'_, RawBytes, RawByt
     TableDefinition::new(name)
 }
 
+/// Returns the keys from `start` inclusive to `end` exclusive, which are none if `end` is lower.
+pub(crate) fn build_bounds<'a>(start: &'a [u8], end: &'a [u8]) -> KeyBounds<'a> {
+    (Bound::Included(start.min(end)), Bound::Excluded(end))
+}
+
 /// Returns the least key above `key`.
 fn build_next_key(key: &Key) -> Key {
     key.clone().add_bytes(&[0])
 }
 
-/// Every table, opened in one transaction.
-pub(crate) struct Tables<T>(pub Vec<T>);
-pub(crate) type ReadTables = Tables<redb::ReadOnlyTable<RawBytes, RawBytes>>;
+/// Every table of one read transaction, and the later changes.
+#[derive(Clone)]
+pub(crate) struct Tables {
+    stored: Arc<[ReadOnlyTable<RawBytes, RawBytes>]>,
+    pub buffer: WriteBuffer,
+}
 
-/// Every table of a write transaction. Each write also updates `hashes`.
-pub(crate) struct WriteTables<'a> {
-    tables: Tables<redb::Table<'a, RawBytes, RawBytes>>,
+/// Each write changes the buffer of `tables`, and updates `hashes`.
+pub(crate) struct WriteTables {
+    pub tables: Tables,
     pub hashes: RunningHashes,
 }
 
-impl<'a> Deref for WriteTables<'a> {
-    type Target = Tables<redb::Table<'a, RawBytes, RawBytes>>;
+impl Deref for WriteTables {
+    type Target = Tables;
 
-    fn deref(&self) -> &Self::Target {
+    fn deref(&self) -> &Tables {
         &self.tables
     }
 }
 
-/// A table of either kind of transaction.
-pub(crate) trait RawTable: ReadableTable<RawBytes, RawBytes> {}
-impl<T: ReadableTable<RawBytes, RawBytes>> RawTable for T {}
-
-impl ReadTables {
-    pub fn open_for_reading(transaction: &ReadTransaction) -> StateResult<Self> {
-        let tables = (TABLE_NAMES.iter()).map(|name| transaction.open_table(get_definition(name)));
-        Ok(Self(tables.collect::<Result<_, _>>()?))
+impl Tables {
+    pub fn open(transaction: &ReadTransaction) -> StateResult<Self> {
+        let tables = TABLE_NAMES
+            .iter()
+            .map(|name| transaction.open_table(get_definition(name)));
+        Ok(Self {
+            stored: tables.collect::<Result<_, _>>()?,
+            buffer: WriteBuffer::default(),
+        })
     }
-}
 
-impl<T: RawTable> Tables<T> {
+    /// Ignores the buffer.
+    pub fn count_stored_rows(&self) -> StateResult<u64> {
+        let row_counts = self.stored.iter().map(ReadableTableMetadata::len);
+        Ok(row_counts.sum::<Result<_, _>>()?)
+    }
+
+    fn read_value<T>(
+        &self,
+        table_index: usize,
+        key: &[u8],
+        read: impl FnOnce(Option<&[u8]>) -> T,
+    ) -> StateResult<T> {
+        if let Some(value) = self.buffer.find_change(table_index, key) {
+            return Ok(read(value));
+        }
+        let row = self.stored[table_index].get(key)?;
+        Ok(read(row.as_ref().map(|row| row.value())))
+    }
+
+    /// The start of `bounds` must not exceed their end.
+    pub fn scan_raw_rows<'a>(
+        &'a self,
+        table_index: usize,
+        bounds: KeyBounds,
+    ) -> StateResult<impl Iterator<Item = StateResult<RawRow<'a>>> + use<'a>> {
+        let stored_rows = convert_stored_rows(self.stored[table_index].range(bounds)?);
+        Ok(self.buffer.merge_rows(table_index, bounds, stored_rows))
+    }
+
     pub fn get<V: Row>(&self, table: Table<V>, key: &Key) -> StateResult<Option<V>> {
         if is_recording_reads() {
             record_read(table.index, key, &build_next_key(key));
         }
-        let value = self.0[table.index].get(key.as_bytes())?;
-        (value.map(|value| table.decode_value(value.value()))).transpose()
+        self.read_value(table.index, key.as_bytes(), |value| {
+            value.map(|value| table.decode_value(value)).transpose()
+        })?
     }
 
     /// Returns a row that another row refers to.
@@ -245,12 +284,13 @@ impl<T: RawTable> Tables<T> {
         table: Table<V>,
         start: &Key,
         end: &Key,
-    ) -> StateResult<impl Iterator<Item = StateResult<(Key, V)>> + use<'a, T, V>> {
-        let rows = self.0[table.index].range(start.min(end).as_bytes()..end.as_bytes())?;
+    ) -> StateResult<impl Iterator<Item = StateResult<(Key, V)>> + use<'a, V>> {
+        let rows =
+            self.scan_raw_rows(table.index, build_bounds(start.as_bytes(), end.as_bytes()))?;
         let mut rows = rows.map(move |row| {
-            let (key, value) = row?;
-            let value = table.decode_value(value.value())?;
-            Ok((Key::from_bytes(key.value()), value))
+            let row = row?;
+            let value = table.decode_value(row.get_value())?;
+            Ok((Key::from_bytes(row.get_key()), value))
         });
         let bounds = is_recording_reads().then(|| (start.clone(), end.clone()));
         Ok(iter::from_fn(move || {
@@ -283,51 +323,45 @@ impl<T: RawTable> Tables<T> {
     }
 }
 
-impl<'a> WriteTables<'a> {
-    pub fn open_for_writing(
-        transaction: &'a WriteTransaction,
-        hashes: RunningHashes,
-    ) -> StateResult<Self> {
-        let tables = (TABLE_NAMES.iter()).map(|name| transaction.open_table(get_definition(name)));
-        let tables = Tables(tables.collect::<Result<_, _>>()?);
-        Ok(Self { tables, hashes })
-    }
-
-    /// Closes the tables, as a commit requires.
-    pub fn into_hashes(self) -> RunningHashes {
-        self.hashes
-    }
-
+impl WriteTables {
     pub fn insert<V: Encode<()>>(
         &mut self,
         table: Table<V>,
         key: &Key,
         value: &V,
     ) -> StateResult<()> {
-        let (key, value) = (key.as_bytes(), &tagged::encode_value(value)[..]);
-        let old_row = self.tables.0[table.index].insert(key, value)?;
-        let old_value = old_row.as_ref().map(|row| row.value());
-        self.hashes
-            .record_write(table.index, key, old_value, Some(value));
-        Ok(())
+        let value = tagged::encode_value(value).into();
+        self.write_row(table.index, key.as_bytes(), Some(value))
     }
 
     pub fn remove<V>(&mut self, table: Table<V>, key: &Key) -> StateResult<()> {
-        let old_row = self.tables.0[table.index].remove(key.as_bytes())?;
-        let old_value = old_row.as_ref().map(|row| row.value());
-        self.hashes
-            .record_write(table.index, key.as_bytes(), old_value, None);
-        Ok(())
+        self.write_row(table.index, key.as_bytes(), None)
     }
 
     /// Removes the rows that `list_rows` returns without a limit.
     pub fn remove_rows<V>(&mut self, table: Table<V>, prefix: &Key) -> StateResult<()> {
-        let end = prefix.to_prefix_end();
-        let keys = prefix.as_bytes()..end.as_bytes();
-        Ok(self.tables.0[table.index].retain_in(keys, |key, value| {
-            self.hashes
-                .record_write(table.index, key, Some(value), None);
-            false
-        })?)
+        let (tables, end) = (self.tables.clone(), prefix.to_prefix_end());
+        let bounds = build_bounds(prefix.as_bytes(), end.as_bytes());
+        for row in tables.scan_raw_rows(table.index, bounds)? {
+            self.write_row(table.index, row?.get_key(), None)?;
+        }
+        Ok(())
+    }
+
+    fn write_row(
+        &mut self,
+        table_index: usize,
+        key: &[u8],
+        value: Option<Box<[u8]>>,
+    ) -> StateResult<()> {
+        let Self { tables, hashes } = self;
+        let is_changed = tables.read_value(table_index, key, |old_value| {
+            hashes.record_write(table_index, key, old_value, value.as_deref());
+            old_value != value.as_deref()
+        })?;
+        if is_changed {
+            tables.buffer.add_change(table_index, key, value);
+        }
+        Ok(())
     }
 }

@@ -2,13 +2,15 @@
 
 use crate::error::StateResult;
 use crate::keys::Key;
-use crate::machine::{Durability, STATE_HASH_ROW, begin_transaction};
 use crate::map_store::store_map;
+use crate::meta_rows::STATE_HASH_ROW;
 use crate::state_file::open_database;
 use crate::state_hash::RunningHashes;
-use crate::tables::{OBJECTS, TABLE_NAMES, Table, WriteTables};
+use crate::tables::{OBJECTS, TABLE_NAMES, Table, Tables, WriteTables};
+use crate::transaction::{Durability, begin_transaction};
 use crate::{FaultLatch, StateError, StateMachine};
 use coravel_types::ClusterMap;
+use redb::ReadableDatabase;
 use std::path::Path;
 
 const CACHE_SIZE_BYTES: usize = 64 << 20;
@@ -60,10 +62,13 @@ fn edit_tables(
     edit: impl FnOnce(&mut WriteTables) -> StateResult<()>,
 ) -> StateResult<()> {
     let database = open_database(path, CACHE_SIZE_BYTES, &FaultLatch::default())?.database;
-    let transaction = begin_transaction(&database, Durability::Immediate)?;
-    let mut tables = WriteTables::open_for_writing(&transaction, RunningHashes::default())?;
+    let mut tables = WriteTables {
+        tables: Tables::open(&database.begin_read()?)?,
+        hashes: RunningHashes::default(),
+    };
     edit(&mut tables)?;
-    drop(tables);
+    let transaction = begin_transaction(&database, Durability::Immediate)?;
+    tables.buffer.store_changes(&transaction)?;
     Ok(transaction.commit()?)
 }
 

@@ -48,8 +48,9 @@ pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -
                 health.problems.len(),
                 0..=MAX_PROBLEM_COUNT,
             )?;
-            (health.problems.iter())
-                .try_for_each(|it| check_range("problem size", it.len(), 1..=MAX_PROBLEM_SIZE))
+            health.problems.iter().try_for_each(|problem| {
+                check_range("problem size", problem.len(), 1..=MAX_PROBLEM_SIZE)
+            })
         }
         Command::FinalizeUpgrade { .. } | Command::AcceptLoss(_) | Command::SetQuota { .. }
             if caller == Identity::Admin =>
@@ -62,6 +63,7 @@ pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -
         }
         Command::RenewLease { .. }
         | Command::CloseLease { .. }
+        | Command::ConfirmLocks { .. }
         | Command::Erasure(ErasureCommand::Announce { .. } | ErasureCommand::Submit { .. }) => {
             require_gateway(caller).map(drop)
         }
@@ -129,11 +131,11 @@ pub(crate) fn check_feature_level(map: &ClusterMap, required: FeatureLevel) -> V
     Ok(())
 }
 
-pub(crate) fn build_denial(reason: String) -> Refusal {
+pub fn build_denial(reason: String) -> Refusal {
     Refusal::PermissionDenied { reason }
 }
 
-pub(crate) fn check_not_revoked(map: &ClusterMap, caller: Identity) -> Validation {
+pub fn check_not_revoked(map: &ClusterMap, caller: Identity) -> Validation {
     if map.is_revoked(caller) {
         return Err(build_denial(format!("{caller} is revoked")));
     }
@@ -147,7 +149,7 @@ pub(crate) fn require_gateway(caller: Identity) -> Result<GatewayId, Refusal> {
     }
 }
 
-pub(crate) fn require_node(caller: Identity) -> Result<NodeId, Refusal> {
+pub fn require_node(caller: Identity) -> Result<NodeId, Refusal> {
     match caller {
         Identity::Node(node) => Ok(node),
         _ => Err(build_denial(format!("{caller} is not a node"))),

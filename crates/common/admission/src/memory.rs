@@ -26,9 +26,8 @@ pub struct Reservation {
 }
 
 impl PoolState {
-    fn get_max_growth(&self, usage: usize) -> usize {
+    fn get_max_growth(&self, usage: usize, ratio: usize) -> usize {
         let free_size = self.capacity.saturating_sub(self.total_usage);
-        let ratio = self.max_usage_to_free_ratio;
         (ratio * free_size).saturating_sub(usage) / (ratio + 1)
     }
 }
@@ -75,9 +74,12 @@ impl MemoryPool {
         let is_within_share = {
             let state = self.0.lock();
             let usage = state.usages.get(tenant).copied().unwrap_or(0);
-            member_usage <= state.get_max_growth(usage) * state.max_usage_to_free_ratio
+            let ratio = state.max_usage_to_free_ratio;
+            member_usage <= state.get_max_growth(usage, ratio) * ratio
         };
-        (is_within_share.then_some(reservation)).ok_or(Overloaded::MemoryShare { size })
+        is_within_share
+            .then_some(reservation)
+            .ok_or(Overloaded::MemoryShare { size })
     }
 }
 
@@ -89,11 +91,23 @@ impl Reservation {
     /// Returns the new size: as near to `max_size` as the tenant's share allows, and at least
     /// `min_size`, which is memory that the caller already uses.
     pub fn resize(&mut self, min_size: usize, max_size: usize) -> usize {
+        self.resize_within_ratio(min_size, max_size, usize::MAX)
+    }
+
+    /// Like `resize`, but grows only until the tenant holds `max_ratio` times the free memory.
+    pub fn resize_within_ratio(
+        &mut self,
+        min_size: usize,
+        max_size: usize,
+        max_ratio: usize,
+    ) -> usize {
         if self.size == max_size.max(min_size) {
             return self.size;
         }
         let state = &mut *self.pool.0.lock();
-        let max_growth = state.get_max_growth(state.usages.get(&self.tenant).copied().unwrap_or(0));
+        let ratio = max_ratio.min(state.max_usage_to_free_ratio);
+        let max_growth =
+            state.get_max_growth(state.usages.get(&self.tenant).copied().unwrap_or(0), ratio);
         let usage = state.usages.entry(self.tenant.clone()).or_default();
         let size = max_size.min(self.size + max_growth).max(min_size);
         *usage = *usage - self.size + size;

@@ -98,7 +98,7 @@ impl QueueState {
         loop {
             // Resumed requests can take one tenant beyond the capacity.
             let weights = self.tenants.values().map(|tenant| tenant.running_weight);
-            let excess_weight: usize = weights.map(|it| it.saturating_sub(capacity)).sum();
+            let excess_weight: usize = weights.map(|weight| weight.saturating_sub(capacity)).sum();
             let candidates = self.tenants.values_mut().filter_map(|tenant| {
                 let (&id, waiter) = tenant.waiters.first_key_value()?;
                 Some((id, waiter.weight, tenant))
@@ -194,7 +194,10 @@ impl QueuePermit {
     /// Returns whether requests of this permit's tenant are waiting to start.
     pub fn has_tenant_waiters(&self) -> bool {
         let state = self.queue.0.lock();
-        (state.tenants.get(&self.tenant)).is_some_and(|tenant| !tenant.waiters.is_empty())
+        state
+            .tenants
+            .get(&self.tenant)
+            .is_some_and(|tenant| !tenant.waiters.is_empty())
     }
 
     /// Adds to the tenant's measured rate, unless the request is suspended.

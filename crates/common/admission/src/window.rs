@@ -8,11 +8,15 @@ use tokio::time::Instant;
 const BUFFERED_DURATION: Duration = Duration::from_millis(500);
 /// One part in this many of the memory is for borrowing.
 const BORROWED_DIVISOR: usize = 3;
+/// Windows grow beyond their minimum until their tenant holds this multiple of the free memory, so
+/// fast transfers leave room for the minimum of new ones.
+const MAX_GROWTH_RATIO: usize = 1;
 
 /// The memory of all transfers.
 #[derive(Clone)]
 pub struct TransferMemory {
-    /// Each transfer's minimum, and what its speed justifies. A lone tenant gets four fifths.
+    /// Each transfer's minimum, and what its speed justifies. A lone tenant gets four fifths, and
+    /// grows its windows up to half.
     pub required: MemoryPool,
     /// Buffers that a transfer can do without, such as read-ahead before its speed is known.
     /// A lone tenant gets half.
@@ -35,11 +39,13 @@ pub struct BufferWindow {
 }
 
 impl TransferMemory {
-    pub fn new(capacity: usize) -> Self {
+    /// `external_size` bytes of the part for borrowing are set aside for optional buffers that have
+    /// a limit of their own.
+    pub fn new(capacity: usize, external_size: usize) -> Self {
         let borrowed_capacity = capacity / BORROWED_DIVISOR;
         Self {
             required: MemoryPool::new(capacity - borrowed_capacity, 4),
-            borrowed: MemoryPool::new(borrowed_capacity, 1),
+            borrowed: MemoryPool::new(borrowed_capacity.saturating_sub(external_size), 1),
         }
     }
 
@@ -81,7 +87,9 @@ impl BufferWindow {
             self.cancelled.resize(size, size);
         }
         let justified_size = expected_size.min(self.min_size + self.recent_size as usize);
-        let required_size = self.required.resize(self.min_size, justified_size);
+        let required_size =
+            self.required
+                .resize_within_ratio(self.min_size, justified_size, MAX_GROWTH_RATIO);
         let held_size = self.outstanding_size.min(expected_size);
         let max_size = if may_borrow { expected_size } else { 0 };
         let borrowed_size = self.borrowed.resize(
@@ -113,7 +121,7 @@ mod tests {
 
     #[test]
     fn window_follows_the_speed() {
-        let (memory, start) = (TransferMemory::new(300 * MIB), Instant::now());
+        let (memory, start) = (TransferMemory::new(300 * MIB, 0), Instant::now());
         for (rate, expected_mib) in [(1, 2), (20, 11), (200, 32)] {
             let mut window = memory.open_window(&build_tenant(0), MIB, start).unwrap();
             assert_eq!(window.resize(32 * MIB, true, start), 32 * MIB);
@@ -124,8 +132,17 @@ mod tests {
     }
 
     #[test]
+    fn fast_transfer_leaves_room_for_new_ones_of_its_tenant() {
+        let (memory, start) = (TransferMemory::new(60 * MIB, 0), Instant::now());
+        let open_window = || memory.open_window(&build_tenant(0), MIB, start).ok();
+        let mut fast = open_window().unwrap();
+        assert_eq!(run_transfer(&mut fast, 200, start), 20 * MIB);
+        assert_eq!(Vec::from_iter(std::iter::from_fn(open_window)).len(), 12);
+    }
+
+    #[test]
     fn cancelled_read_ahead_is_charged_until_the_transfer_has_moved_as_much() {
-        let (memory, now) = (TransferMemory::new(300 * MIB), Instant::now());
+        let (memory, now) = (TransferMemory::new(300 * MIB, 0), Instant::now());
         let mut window = memory.open_window(&build_tenant(0), MIB, now).unwrap();
         window.resize(17 * MIB, true, now);
         window.resize(0, false, now);
@@ -136,7 +153,7 @@ mod tests {
 
     #[test]
     fn stalled_transfers_keep_their_charge_and_leave_memory_to_other_tenants() {
-        let (memory, now) = (TransferMemory::new(600 * MIB), Instant::now());
+        let (memory, now) = (TransferMemory::new(600 * MIB, 0), Instant::now());
         let open_window = |index| {
             let mut window = memory.open_window(&build_tenant(index), MIB, now).ok()?;
             window.resize(32 * MIB, true, now);

@@ -76,7 +76,8 @@ impl GcmKey {
                 let (message, tag_output) = output.split_at_mut(output.len() - TAG_SIZE);
                 message[..plaintext.len()].copy_from_slice(plaintext);
                 message[plaintext.len()..].copy_from_slice(suffix);
-                let tag = (key.seal_in_place_separate_tag(nonce, aad, message))
+                let tag = key
+                    .seal_in_place_separate_tag(nonce, aad, message)
                     .expect("a message is below AES-GCM's limit of 64 GiB");
                 tag_output.copy_from_slice(tag.as_ref());
             }
@@ -97,7 +98,8 @@ impl GcmKey {
             LibraryKey::AwsLc(key) => {
                 let nonce = aws_lc::Nonce::assume_unique_for_key(nonce);
                 let aad = aws_lc::Aad::from(associated_data);
-                (key.open_separate_gather(nonce, aad, ciphertext, tag, output)).ok()
+                key.open_separate_gather(nonce, aad, ciphertext, tag, output)
+                    .ok()
             }
             LibraryKey::Ring(key) => {
                 let nonce = ring_aead::Nonce::assume_unique_for_key(nonce);
@@ -120,11 +122,13 @@ impl GcmKey {
         match &self.0 {
             LibraryKey::AwsLc(key) => {
                 let nonce = aws_lc::Nonce::assume_unique_for_key(nonce);
-                (key.open_in_place(nonce, aws_lc::Aad::from(associated_data), sealed)).ok()
+                key.open_in_place(nonce, aws_lc::Aad::from(associated_data), sealed)
+                    .ok()
             }
             LibraryKey::Ring(key) => {
                 let nonce = ring_aead::Nonce::assume_unique_for_key(nonce);
-                (key.open_in_place(nonce, ring_aead::Aad::from(associated_data), sealed)).ok()
+                key.open_in_place(nonce, ring_aead::Aad::from(associated_data), sealed)
+                    .ok()
             }
         }
         .ok_or(AuthenticationError)

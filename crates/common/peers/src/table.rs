@@ -142,7 +142,9 @@ impl PeerTable {
 
     /// Returns a counter that grows by each transfer's equal share of the bytes from `node`.
     pub fn get_size_per_transfer(&self, node: NodeId) -> u64 {
-        (self.nodes.get(&node)).map_or(0, |entry| entry.size_per_transfer)
+        self.nodes
+            .get(&node)
+            .map_or(0, |entry| entry.size_per_transfer)
     }
 
     pub fn count_all_open_transfers(&self) -> u32 {
@@ -186,7 +188,8 @@ impl PeerTable {
     /// Returns whether `node` is neither silent nor unreachable.
     pub fn is_responsive(&self, node: NodeId, now: Instant) -> bool {
         let entry = self.nodes.get(&node);
-        entry.is_none_or(|it| !is_in_effect(it.silent_until.max(it.unreachable_until), now))
+        entry
+            .is_none_or(|entry| !is_in_effect(entry.silent_until.max(entry.unreachable_until), now))
     }
 
     /// Records whether `node` can store projections.
@@ -225,7 +228,7 @@ impl PeerTable {
         if is_in_effect(entry.and_then(|entry| entry.unreachable_until), now) {
             Reachability::Unreachable
         } else if is_in_effect(
-            entry.and_then(|it| it.avoided_until.max(it.silent_until)),
+            entry.and_then(|entry| entry.avoided_until.max(entry.silent_until)),
             now,
         ) {
             Reachability::Avoided

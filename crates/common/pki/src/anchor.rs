@@ -12,12 +12,21 @@ use coravel_types::{
 use rustls_pki_types::{CertificateDer, UnixTime};
 use std::time::SystemTime;
 
+/// What a cluster is for. Its root certificate states it, so no setting or address changes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClusterPurpose {
+    Production,
+    /// Its processes accept settings that can destroy data.
+    Development,
+}
+
 /// The Trust's root certificate.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TrustAnchor {
     pub(crate) certificate: Bytes,
     pub(crate) public_key: Bytes,
     cluster: ClusterId,
+    purpose: ClusterPurpose,
 }
 
 impl TrustAnchor {
@@ -30,6 +39,10 @@ impl TrustAnchor {
         let hash = digest::digest(&digest::SHA256, &input);
         Ok(Self {
             certificate,
+            purpose: match fields.has_development_uri {
+                true => ClusterPurpose::Development,
+                false => ClusterPurpose::Production,
+            },
             public_key: fields.public_key.into(),
             cluster: ClusterId(std::array::from_fn(|index| hash.as_ref()[index])),
         })
@@ -37,6 +50,10 @@ impl TrustAnchor {
 
     pub fn get_cluster_id(&self) -> ClusterId {
         self.cluster
+    }
+
+    pub fn get_purpose(&self) -> ClusterPurpose {
+        self.purpose
     }
 
     pub fn is_root_key(&self, key: PublicKey) -> bool {

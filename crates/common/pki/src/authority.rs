@@ -1,18 +1,19 @@
 //! Issuing of certificates, slot grants and revocations.
 
 use crate::certificate::{
-    MAX_VALIDITY, YEAR, build_parameters, encode_mask_key, encode_shared_key, parse_public_key,
+    DEVELOPMENT_URI, MAX_VALIDITY, YEAR, build_parameters, encode_mask_key, encode_shared_key,
+    parse_public_key,
 };
 use crate::{
-    CertificateBundle, Credentials, PkiError, PrivateKeys, SigningRequest, Subject, TrustAnchor,
-    directory, seal_secret,
+    CertificateBundle, ClusterPurpose, Credentials, PkiError, PrivateKeys, SigningRequest, Subject,
+    TrustAnchor, directory, seal_secret,
 };
 use bytes::Bytes;
 use coravel_types::{
     CertificateChain, Identity, OperatorId, PublicKey, Revocation, SignedRevocation, Slot,
     SlotGrant,
 };
-use rcgen::{Issuer, SigningKey};
+use rcgen::{Issuer, SanType, SigningKey};
 use rustls_pki_types::{CertificateDer, PrivateKeyDer};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
@@ -28,10 +29,17 @@ pub struct Authority {
 }
 
 impl Authority {
-    /// Creates the root of a new cluster.
+    /// Creates the root of a new production cluster.
     pub fn generate_root() -> Result<Self, PkiError> {
+        Self::generate_root_for(ClusterPurpose::Production)
+    }
+
+    pub fn generate_root_for(purpose: ClusterPurpose) -> Result<Self, PkiError> {
         let keys = PrivateKeys::generate()?;
-        let parameters = build_parameters(Subject::Root, MAX_VALIDITY)?;
+        let mut parameters = build_parameters(Subject::Root, MAX_VALIDITY)?;
+        if purpose == ClusterPurpose::Development {
+            parameters.subject_alt_names = vec![SanType::URI(DEVELOPMENT_URI.try_into()?)];
+        }
         let certificate = parameters.self_signed(&*keys.signing_key)?;
         let anchor = TrustAnchor::from_der(Bytes::copy_from_slice(certificate.der()))?;
         let bundle = CertificateBundle::new(CertificateChain::default(), anchor)?;

@@ -14,6 +14,8 @@ use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 const MASK_KEY_URI_PREFIX: &str = "urn:coravel:1:mask-key:";
 /// Precedes a hospital's decryption key, sealed for the gateway, in hexadecimal.
 const SHARED_KEY_URI_PREFIX: &str = "urn:coravel:1:shared-key:";
+/// A subject alternative name of the root of a `ClusterPurpose::Development` cluster.
+pub(crate) const DEVELOPMENT_URI: &str = "urn:coravel:1:development";
 /// Certificates are backdated by this much, so that a peer with a slow clock accepts them.
 pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(24 * 3600);
 pub(crate) const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -26,6 +28,7 @@ pub(crate) struct CertificateFields {
     pub public_key: Vec<u8>,
     pub mask_key: Option<MaskPublicKey>,
     pub sealed_shared_key: Option<Vec<u8>>,
+    pub has_development_uri: bool,
     pub validity_start: SystemTime,
     pub expiry: SystemTime,
 }
@@ -44,7 +47,8 @@ pub(crate) fn parse_certificate(der: &[u8]) -> Result<CertificateFields, PkiErro
     let common_name = common_name.as_str().map_err(|error| new_error(&error))?;
     let alternative_names = certificate.subject_alternative_name();
     let alternative_names = alternative_names.map_err(|error| new_error(&error))?;
-    let mut uris = (alternative_names.iter())
+    let mut uris = alternative_names
+        .iter()
         .flat_map(|extension| &extension.value.general_names)
         .filter_map(|name| match name {
             GeneralName::URI(uri) => Some(*uri),
@@ -53,6 +57,7 @@ pub(crate) fn parse_certificate(der: &[u8]) -> Result<CertificateFields, PkiErro
     Ok(CertificateFields {
         subject: common_name.parse()?,
         public_key: certificate.public_key().subject_public_key.data.to_vec(),
+        has_development_uri: uris.clone().any(|uri| uri == DEVELOPMENT_URI),
         mask_key: uris.clone().find_map(decode_mask_key),
         sealed_shared_key: uris
             .find_map(|uri| hex::decode(uri.strip_prefix(SHARED_KEY_URI_PREFIX)?).ok()),
@@ -77,18 +82,19 @@ pub fn list_public_keys(chain: &CertificateChain) -> Result<Vec<PublicKey>, PkiE
 
 /// Returns each key that certifies a registered node, with the node's operator. Verifies nothing.
 pub fn find_operator_keys(map: &ClusterMap) -> BTreeSet<(PublicKey, OperatorId)> {
-    let issuers = (map.nodes.iter()).filter_map(|(id, node)| {
+    let issuers = map.nodes.iter().filter_map(|(id, node)| {
         Some((id.operator, node.registration.certificate_chain.0.get(1)?))
     });
     let issuers: BTreeSet<_> = issuers.collect();
-    (issuers.into_iter())
+    issuers
+        .into_iter()
         .filter_map(|(operator, der)| Some((parse_public_key(der).ok()?, operator)))
         .collect()
 }
 
 pub(crate) fn parse_public_key(der: &[u8]) -> Result<PublicKey, PkiError> {
     let key = parse_certificate(der)?.public_key.try_into();
-    (key.map(PublicKey))
+    key.map(PublicKey)
         .map_err(|_| PkiError::new_malformed("certificate", "expected an Ed25519 key"))
 }
 

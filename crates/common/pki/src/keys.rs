@@ -130,10 +130,14 @@ impl SigningRequest {
     pub fn from_pem(text: &str) -> Result<Self, PkiError> {
         let request = CertificateSigningRequestParams::from_pem(text)
             .map_err(|error| PkiError::new_malformed("signing request", error))?;
-        let mask_key = (request.params.subject_alt_names.iter()).find_map(|name| match name {
-            SanType::URI(uri) => decode_mask_key(uri.as_str()),
-            _ => None,
-        });
+        let mask_key = request
+            .params
+            .subject_alt_names
+            .iter()
+            .find_map(|name| match name {
+                SanType::URI(uri) => decode_mask_key(uri.as_str()),
+                _ => None,
+            });
         match mask_key {
             Some(mask_key) if request.public_key.algorithm() == &PKCS_ED25519 => Ok(Self {
                 pem: text.to_owned(),
@@ -149,7 +153,8 @@ impl SigningRequest {
 
     pub fn get_public_key(&self) -> Result<PublicKey, PkiError> {
         let key = rcgen::PublicKeyData::der_bytes(&self.public_key).try_into();
-        (key.map(PublicKey)).map_err(|error| PkiError::new_malformed("signing request", error))
+        key.map(PublicKey)
+            .map_err(|error| PkiError::new_malformed("signing request", error))
     }
 
     pub fn to_pem(&self) -> String {
@@ -160,7 +165,8 @@ impl SigningRequest {
 /// Encodes pairs of label and contents.
 pub(crate) fn encode_pem<'a>(blocks: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> String {
     let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
-    (blocks.into_iter())
+    blocks
+        .into_iter()
         .map(|(label, contents)| pem::encode_config(&pem::Pem::new(label, contents), config))
         .collect()
 }

@@ -29,7 +29,7 @@ mod test_cluster;
 mod tests;
 pub mod tls;
 
-pub use anchor::TrustAnchor;
+pub use anchor::{ClusterPurpose, TrustAnchor};
 pub use authority::{Authority, DEFAULT_INTERMEDIATE_VALIDITY, DEFAULT_LEAF_VALIDITY};
 pub use bundle::CertificateBundle;
 pub use certificate::{find_chain_expiry, find_operator_keys, list_public_keys};

@@ -74,7 +74,10 @@ impl Credentials {
     /// Returns the process's own key, then its hospital's if the certificate has it.
     pub fn list_decryption_keys(&self) -> Vec<Arc<MaskSecret>> {
         let own_key = self.get_private_keys().mask_secret.clone();
-        let shared_key = (self.get_chain().0.first())
+        let shared_key = self
+            .get_chain()
+            .0
+            .first()
             .and_then(|leaf| parse_certificate(leaf).ok()?.sealed_shared_key)
             .and_then(|sealed| MaskSecret::from_seed(own_key.open_secret(&sealed)?).ok());
         [own_key]

@@ -68,7 +68,9 @@ mod tests {
     fn cached_signature_is_valid_only_for_its_key_and_message() {
         let [key, other_key] = [(); 2].map(|()| Ed25519KeyPair::generate().unwrap());
         let is_valid = |key: &Ed25519KeyPair, message: &[u8], signature: &[u8]| {
-            (CACHED_ED25519.verify_signature(key.public_key().as_ref(), message, signature)).is_ok()
+            CACHED_ED25519
+                .verify_signature(key.public_key().as_ref(), message, signature)
+                .is_ok()
         };
         let signature = key.sign(b"message");
         let signature = signature.as_ref();

@@ -27,7 +27,10 @@ impl TestCluster {
         if subject == Subject::Root {
             return self.root.clone();
         }
-        (self.intermediates.lock().unwrap().entry(subject))
+        self.intermediates
+            .lock()
+            .unwrap()
+            .entry(subject)
             .or_insert_with(|| self.root.issue_authority(subject).unwrap())
             .clone()
     }

@@ -425,7 +425,9 @@ fn statement_binds_its_domain_payload_and_signer() {
     let signature = signer.sign_statement("head", b"payload").unwrap();
     let verify_statement = |cluster: &TestCluster, domain, payload, holder: &Credentials| {
         let anchor = cluster.get_trust_anchor();
-        (anchor.verify_statement(domain, payload, &holder.get_chain(), &signature)).ok()
+        anchor
+            .verify_statement(domain, payload, &holder.get_chain(), &signature)
+            .ok()
     };
     let results = [
         verify_statement(&cluster, "head", b"payload", &signer),

@@ -3,16 +3,17 @@
 //! Buckets and settings belong to the caller's hospital, which comes from its certificate.
 
 use crate::erasure::{ERASURE_LEVEL, ErasureCommand};
+use crate::lock_digests::LOCK_DIGEST_LEVEL;
 use crate::names::SealedNameKey;
 use crate::process::ProcessHealth;
 use crate::ticket::TicketOrder;
-use crate::versions::{BucketChange, VersionLock, VersionOperation};
+use crate::versions::{BucketChange, VersionChange, VersionLock, VersionOperation};
 use bytes::Bytes;
 use coravel_types::tagged;
 use coravel_types::{
     CatalogIncarnation, CommitIndex, DiskIncarnation, FeatureLevel, GroupId, HospitalId, LeaseId,
     Manifest, NameKeyId, NodeId, NodeRegistration, OperatorId, Revocation, SegmentId,
-    SignedRevocation, SlotGrant, Software, UploadId, VersionId,
+    SignedRevocation, SlotGrant, SoftwareVersion, UploadId, VersionId,
 };
 use minicbor::{Decode, Encode};
 use std::collections::BTreeSet;
@@ -58,7 +59,7 @@ pub enum Command {
     Revoke(#[n(0)] SignedRevocation),
     /// Replicas, nodes and gateways. Refused unless it supports the cluster's feature level.
     #[n(20)]
-    RegisterSoftware(#[n(0)] Software),
+    RegisterSoftware(#[n(0)] SoftwareVersion),
     /// Administrators. Raises the feature level to the highest that a replica supports, or to
     /// `min_level` if that is higher.
     #[n(21)]
@@ -110,6 +111,13 @@ pub enum Command {
         #[n(1)]
         name_key: SealedNameKey,
     },
+    /// Gateways. States that the hospital has set the locks again that a restore has lost. It has no
+    /// effect unless `lost_at` is `RemovalCoverage::locks_lost_at`.
+    #[n(450)]
+    ConfirmLocks {
+        #[n(0)]
+        lost_at: CommitIndex,
+    },
 }
 
 impl Command {
@@ -150,6 +158,7 @@ impl Command {
             Self::AbandonSegments { .. } => FeatureLevel::STRICT_RECOVERY,
             Self::SetQuota { .. } => FeatureLevel::VERSIONS_AND_NODE_MAPS,
             Self::Erasure(_) => ERASURE_LEVEL,
+            Self::ConfirmLocks { .. } => LOCK_DIGEST_LEVEL,
             Self::AcceptLoss(_) => FeatureLevel::BATCHED_REPAIR,
         }
     }
@@ -463,6 +472,30 @@ impl Operation {
 
     pub fn is_expiry(&self) -> bool {
         matches!(self, Self::Versions(VersionOperation::Expire { .. }))
+    }
+
+    /// Returns whether it can lock an existing version, or enables Object Lock. The lock of a new
+    /// version does not count: that is lost only with the version, in a bucket that has Object Lock.
+    pub fn may_add_lock(&self) -> bool {
+        matches!(
+            self,
+            Self::CreateSealedBucket {
+                is_locked: true,
+                ..
+            } | Self::Versions(
+                VersionOperation::ChangeBucket {
+                    change: BucketChange::CreateLocked | BucketChange::SetObjectLock(_),
+                    ..
+                } | VersionOperation::ChangeVersion {
+                    change: VersionChange::SetLegalHold { is_on: true }
+                        | VersionChange::SetRetention {
+                            retention: Some(_),
+                            ..
+                        },
+                    ..
+                }
+            )
+        )
     }
 
     pub fn needs_versions(&self) -> bool {

@@ -1,4 +1,4 @@
-//! The erasure of a patient's data, from `ERASURE_LEVEL` (docs/erasure.md).
+//! The erasure of a patient's data, from `ERASURE_LEVEL` (docs/operations/erasure.md).
 //!
 //! A **removal** is the catalog's record of the segments that a key has lost by a deletion, an
 //! overwrite or an abort. No command of this module has a bucket name or an object key.
@@ -102,6 +102,9 @@ pub struct ErasureRequest {
     /// What they add to the hospital's usage.
     #[n(4)]
     pub size_bytes: u64,
+    /// Whether the catalog has yet to process a chunk. Only in a reply, from feature level 10.
+    #[n(5)]
+    pub has_chunks: Option<bool>,
 }
 
 /// A removal of more than 512 segments has several entries.
@@ -126,6 +129,9 @@ pub struct RemovalPage {
     pub next_cursor: Option<ByteVec>,
     #[n(2)]
     pub name_keys: Vec<SealedNameKey>,
+    /// `Some(true)` if a deleted bucket of this name had Object Lock, and may have lost writes.
+    #[n(3)]
+    pub had_object_lock: Option<bool>,
 }
 
 /// The events after which nodes may store segments that no removal lists. A node confirms an
@@ -157,6 +163,9 @@ pub struct RemovalCoverage {
     /// Whether a lease that `rollback_lease_count` counts belongs to the caller's hospital.
     #[n(2)]
     pub has_rollback_leases: bool,
+    /// The commit that recorded a loss of locks of the caller's hospital, until `Command::ConfirmLocks`.
+    #[n(3)]
+    pub locks_lost_at: Option<CommitIndex>,
 }
 
 /// Projections of one hospital with the verdict "unknown": a restore or a rollback of the catalog

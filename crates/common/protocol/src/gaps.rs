@@ -148,8 +148,10 @@ pub fn apply_edits(
             GapEdit::Add(range) if range.start < range.end => std::slice::from_ref(range),
             GapEdit::Add(_) => return None,
         };
-        let is_sorted =
-            (ranges.last().zip(added.first())).is_none_or(|(last, next)| last.end <= next.start);
+        let is_sorted = ranges
+            .last()
+            .zip(added.first())
+            .is_none_or(|(last, next)| last.end <= next.start);
         if !is_sorted || ranges.len() + added.len() > max_count {
             return None;
         }
@@ -180,9 +182,10 @@ impl EditBudget {
     ) -> (Vec<GapEdit>, Option<IndexPosition>) {
         let mut edits = Vec::new();
         for range in current {
-            let removed_count = match previous.first() == Some(&range) {
-                true => 0,
-                false => previous.partition_point(|old| old.start < range.start),
+            let removed_count = if previous.first() == Some(&range) {
+                0
+            } else {
+                previous.partition_point(|old| old.start < range.start)
             };
             let is_kept = previous.get(removed_count) == Some(&range);
             let edit_count = usize::from(!is_kept || removed_count > 0);

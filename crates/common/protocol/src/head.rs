@@ -3,9 +3,10 @@
 //! The leader signs its position as a *head*, and the nodes store it durably. A head that a lease
 //! quorum has stored is *settled*, and grants the catalog a lease. A restored or restarted catalog
 //! first obtains promises from a fence quorum, which reveals every settled head and ends the
-//! renewals of any other catalog. `docs/catalog.md` has the argument.
+//! renewals of any other catalog. `docs/internals/catalog.md` has the argument.
 
 use crate::history::BranchPosition;
+use crate::lock_digests::LockDigests;
 use crate::placement_parts::{PartFingerprint, PartUpdate, apply_updates};
 use crate::roster::Rosters;
 use bytes::Bytes;
@@ -49,6 +50,9 @@ pub struct Head {
     /// The duration of the lease that the head grants. It is constant within `epoch`.
     #[n(3)]
     pub lease_ms: u64,
+    /// Those at `position`. `None` below `LOCK_DIGEST_LEVEL`.
+    #[n(4)]
+    pub lock_digests: Option<LockDigests>,
 }
 
 impl Head {
@@ -87,7 +91,7 @@ pub struct Envelope {
 /// so only the leader verifies it, when a node reports it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Signed<T> {
-    value: T,
+    value: Arc<T>,
     envelope: Arc<Envelope>,
 }
 
@@ -105,6 +109,7 @@ impl<T: Statement> Signed<T> {
             chain,
             signature,
         });
+        let value = Arc::new(value);
         Ok(Self { value, envelope })
     }
 
@@ -131,7 +136,7 @@ impl<C, T: Statement> Decode<'_, C> for Signed<T> {
     fn decode(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Self, decode::Error> {
         let envelope: Envelope = decoder.decode()?;
         Ok(Self {
-            value: decode_value(&envelope.payload)?,
+            value: Arc::new(decode_value(&envelope.payload)?),
             envelope: Arc::new(envelope),
         })
     }
@@ -226,7 +231,9 @@ impl HeadRecord {
     /// Returns whether `head` is below neither the promise nor the stored head.
     pub fn accepts_head(&self, head: &Head) -> bool {
         self.get_promise() <= Some(head.epoch)
-            && (self.get_head()).is_none_or(|stored| stored.get_order() <= head.get_order())
+            && self
+                .get_head()
+                .is_none_or(|stored| stored.get_order() <= head.get_order())
     }
 
     /// Returns whether a report of this record renews the lease of `head`.

@@ -105,7 +105,9 @@ impl CommitHistory {
         self.incarnation == position.incarnation
             && (has_other_start
                 || conflicts_with_entry(self.last_term, self.last_index)
-                || (starts.iter()).any(|(&term, &index)| conflicts_with_entry(term, index)))
+                || starts
+                    .iter()
+                    .any(|(&term, &index)| conflicts_with_entry(term, index)))
     }
 
     /// Returns whether a later term of this history has replaced the committed entry `position`.

@@ -11,6 +11,7 @@ pub mod gaps;
 pub mod head;
 pub mod history;
 pub mod lifecycle;
+pub mod lock_digests;
 pub mod names;
 pub mod node;
 pub mod placement_parts;

@@ -1,4 +1,4 @@
-//! Sealed object keys, from `FeatureLevel::LIFECYCLE_AND_ERASURE` (docs/sealed-names.md).
+//! Sealed object keys, from `FeatureLevel::LIFECYCLE_AND_ERASURE` (docs/guides/sealed-names.md).
 //!
 //! The catalog stores a sealed key wherever it would store a plain one. A request states the form
 //! of its keys by the ID of the bucket's name key, and is refused unless the bucket has that form.
@@ -259,6 +259,7 @@ define_key_accessors!(Query, |query| match query {
     | Self::GetBucket(_)
     | Self::GetNameKey(_)
     | Self::GetSetting(_)
+    | Self::GetSettingDigest(_)
     | Self::SampleSegments(_)
     | Self::ListGroupChanges(_)
     | Self::GetVerdicts(_)

@@ -251,9 +251,7 @@ pub struct BatchRequest {
     /// The largest useful receive window of every link, in bytes.
     #[n(3)]
     pub window_size: u32,
-    /// `Some(true)` if the batch needs only spare CPU time. Releases before 0.9.0 omit it.
-    #[n(4)]
-    pub yields_cpu: Option<bool>,
+    // Index 4 is reserved: release 0.9 sends a boolean there.
     /// `None` means `Aes128Ctr`, the only one below feature level 9.
     #[n(5)]
     pub mask_cipher: Option<MaskCipher>,

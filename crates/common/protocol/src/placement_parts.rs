@@ -87,7 +87,9 @@ impl<T: Clone + Eq + Hash> Column<T> {
 
     fn into_rows(self) -> Option<Vec<T>> {
         let indexes = self.indexes.iter();
-        (indexes.map(|&index| self.values.get(index as usize).cloned())).collect()
+        indexes
+            .map(|&index| self.values.get(index as usize).cloned())
+            .collect()
     }
 }
 
@@ -121,7 +123,8 @@ impl PlacementParts {
             let assignments = map.groups.iter().map(|group| group[slot.to_index()]);
             parts.push(Part::Assignments(Column::from_rows(assignments)));
             if map.previous_owners.keys().any(|key| key.1 == slot) {
-                let rows = (map.list_groups())
+                let rows = map
+                    .list_groups()
                     .map(|(group, _)| map.get_previous_owners(group, slot).to_vec());
                 parts.push(Part::PreviousOwners(slot, Column::from_rows(rows)));
             }
@@ -176,7 +179,10 @@ pub(crate) fn apply_updates(stored: &[u8], updates: &[PartUpdate]) -> Option<Vec
     let stored = split_parts(stored).unwrap_or_default();
     let parts = updates.iter().map(|update| match &update.content {
         Some(content) => Some((update.fingerprint, content[..].into())),
-        None => (stored.iter().copied()).find(|part| part.0 == update.fingerprint),
+        None => stored
+            .iter()
+            .copied()
+            .find(|part| part.0 == update.fingerprint),
     });
     Some(join_parts(parts.collect::<Option<_>>()?))
 }
@@ -198,7 +204,8 @@ impl PlacementMap {
                 Part::Roster(members) => roster_slots.push(members),
                 Part::Records(records) => {
                     let records = records.into_iter();
-                    (map.nodes).extend(records.map(|(id, record)| (id, Arc::new(record))));
+                    map.nodes
+                        .extend(records.map(|(id, record)| (id, Arc::new(record))));
                 }
                 Part::Certificates(chains, issuers) => {
                     for ((id, mut chain), issuers) in chains.into_iter().zip(issuers.into_rows()?) {
@@ -211,7 +218,8 @@ impl PlacementMap {
                 Part::PreviousOwners(slot, column) => {
                     let keys = (0..=u16::MAX).map(|group| (GroupId(group), slot));
                     let entries = keys.zip(column.into_rows()?);
-                    (map.previous_owners).extend(entries.filter(|(_, nodes)| !nodes.is_empty()));
+                    map.previous_owners
+                        .extend(entries.filter(|(_, nodes)| !nodes.is_empty()));
                 }
             }
         }

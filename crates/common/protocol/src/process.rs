@@ -1,7 +1,7 @@
 //! What replicas, nodes and gateways state about themselves, and the status derived from it.
 
 use crate::scope::StatusScope;
-use coravel_types::{FeatureLevel, Identity, Software};
+use coravel_types::{FeatureLevel, Identity, SoftwareVersion};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,7 @@ pub struct ProcessRecord {
     #[n(0)]
     pub identity: Identity,
     #[n(1)]
-    pub software: Software,
+    pub software: SoftwareVersion,
     /// Needs `FeatureLevel::HEALTH_REPORTS`.
     #[n(2)]
     pub health: Option<ProcessHealth>,
@@ -83,7 +83,7 @@ impl ProcessSummary {
 pub struct ReleaseStatus {
     /// `None` for replicas and nodes of the cluster map that have never stated it.
     #[n(0)]
-    pub software: Option<Software>,
+    pub software: Option<SoftwareVersion>,
     #[n(1)]
     pub replica_count: u32,
     #[n(2)]

@@ -14,8 +14,8 @@ use crate::versions::{BucketVersioning, KeyPeriodPage, VersionEntry, VersionName
 use bytes::Bytes;
 use coravel_types::tagged::{self, DecodeError, Tagged};
 use coravel_types::{
-    CatalogIncarnation, CommitIndex, FeatureRange, GroupId, Manifest, ManifestSummary, MapVersion,
-    NameKeyId, SegmentDescriptor, SegmentId, SlotSet, UploadId, VersionId,
+    CatalogIncarnation, CommitIndex, Digest, FeatureRange, GroupId, Manifest, ManifestSummary,
+    MapVersion, NameKeyId, SegmentDescriptor, SegmentId, SlotSet, UploadId, VersionId,
 };
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
@@ -101,6 +101,8 @@ define_queries! {
     } -> PartPage;
     /// Gateways.
     7: GetSetting { #[n(0)] name: SettingName } -> Option<Setting>;
+    /// Gateways; from feature level 10. `Setting::compute_digest` of the response to `GetSetting`.
+    430: GetSettingDigest { #[n(0)] name: SettingName } -> Option<Digest>;
     /// Gateways. Up to `max_count` live segments of the caller's hospital, selected by `seed`.
     8: SampleSegments { #[n(0)] seed: u64, #[n(1)] max_count: u16 } -> Vec<LiveSegment>;
     /// Nodes. At most `max_count` entries in total, shared between the groups.
@@ -305,6 +307,12 @@ pub struct Setting {
     /// `None` if it was stored below feature level 7.
     #[n(2)]
     pub ticket: Option<TicketTime>,
+}
+
+impl Setting {
+    pub fn compute_digest(&self) -> Digest {
+        Digest(blake3::hash(&tagged::encode_value(self)).into())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

@@ -49,7 +49,9 @@ impl Roster {
                 QuorumKind::Lease => members.len().div_ceil(2).max(1),
                 QuorumKind::Fence => members.len() / 2 + 1,
             };
-            let values = (members.iter()).filter_map(|(&node, &disk)| get_value(node, disk));
+            let values = members
+                .iter()
+                .filter_map(|(&node, &disk)| get_value(node, disk));
             select_nth_greatest(values.collect(), min_count)
         });
         select_nth_greatest(slot_values.collect(), QUORUM_SLOT_COUNT)

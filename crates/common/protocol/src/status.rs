@@ -139,7 +139,7 @@ pub struct RepairProgress {
     #[n(4)]
     pub bytes_per_second: u64,
     /// In a node's report, pending segments that do not have four usable helpers at present. In the
-    /// status, at least `unreadable_segment_count`.
+    /// status, at least `unreadable_segment_count`, but 0 while `lacks_lease` is set.
     #[n(5)]
     pub unrecoverable_count: u64,
 }
@@ -174,9 +174,10 @@ impl ClusterHints {
     pub fn get_watermark(&self, group: GroupId, slot: Slot) -> CommitIndex {
         let lowest = self.slot_watermarks[slot.to_index()];
         let progress = &self.slot_progress[slot.to_index()];
-        match progress.lagging_groups.contains(&group) {
-            true => lowest,
-            false => lowest.max(progress.watermark),
+        if progress.lagging_groups.contains(&group) {
+            lowest
+        } else {
+            lowest.max(progress.watermark)
         }
     }
 }

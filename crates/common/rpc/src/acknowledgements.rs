@@ -6,6 +6,7 @@ use coravel_protocol::history::BranchPosition;
 use coravel_runtime::{UnsyncedRecord, run_blocking};
 use coravel_types::tagged::{decode_value, encode_value};
 use coravel_types::{CatalogIncarnation, CommitIndex};
+use parking_lot::Mutex;
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
@@ -30,9 +31,12 @@ struct PositionList {
 
 impl PositionList {
     fn add_position(&mut self, position: BranchPosition) {
-        let get_key = |it: &BranchPosition| (it.incarnation, it.branch);
+        let get_key = |position: &BranchPosition| (position.incarnation, position.branch);
         let positions = &mut self.positions;
-        match (positions.iter_mut()).find(|it| get_key(it) == get_key(&position)) {
+        match positions
+            .iter_mut()
+            .find(|known| get_key(known) == get_key(&position))
+        {
             Some(known) => known.index = known.index.max(position.index),
             None => positions.push(position),
         }
@@ -58,9 +62,10 @@ async fn wait_for_version(
     limit: Duration,
 ) -> bool {
     let mut receiver = progress.subscribe();
-    let wait = receiver.wait_for(|reached| reached.is_none_or(|it| it >= version));
+    let wait = receiver.wait_for(|reached| reached.is_none_or(|reached| reached >= version));
     if timeout(limit, wait).await.is_err() {
-        progress.send_if_modified(|reached| reached.take_if(|it| *it < version).is_some());
+        progress
+            .send_if_modified(|reached| reached.take_if(|reached| *reached < version).is_some());
     }
     progress.borrow().is_some()
 }
@@ -79,8 +84,9 @@ impl Acknowledgements {
     pub(crate) fn get_lower_bound(&self, incarnation: CatalogIncarnation) -> CommitIndex {
         let list = self.list.borrow();
         let mut positions = list.positions.iter();
-        let position = positions.find(|it| it.incarnation == incarnation && it.branch.is_none());
-        position.map(|it| it.index).unwrap_or_default()
+        let position = positions
+            .find(|position| position.incarnation == incarnation && position.branch.is_none());
+        position.map(|position| position.index).unwrap_or_default()
     }
 
     /// Returns once `position` survives a power loss, unless the record's disk is stalled.
@@ -114,11 +120,15 @@ impl Acknowledgements {
     pub(crate) fn remove_implied_positions(&self, included: &[BranchPosition]) {
         let is_implied = |position: &BranchPosition| {
             included.contains(position)
-                && (included.iter())
-                    .any(|it| it.incarnation == position.incarnation && it.index > position.index)
+                && included.iter().any(|other| {
+                    other.incarnation == position.incarnation && other.index > position.index
+                })
         };
         self.list.send_if_modified(|list| {
-            list.positions.extract_if(.., |it| is_implied(it)).count() > 0
+            list.positions
+                .extract_if(.., |position| is_implied(position))
+                .count()
+                > 0
         });
     }
 
@@ -143,10 +153,13 @@ impl Acknowledgements {
         let version = Some(self.list.borrow().version);
         self.written_version.send_replace(version);
         self.synced_version.send_replace(version);
-        let record = Arc::new(record);
-        Ok(async move {
-            tokio::join!(self.write_changes(&record), self.sync_changes(&record));
-        })
+        let writer = Arc::new(RecordWriter {
+            acknowledgements: self,
+            record,
+            is_write_failing: Mutex::new(false),
+            is_sync_failing: Mutex::new(false),
+        });
+        Ok(writer.store_changes())
     }
 
     /// Repeats a failed `open_record` until it succeeds, and keeps the record current. Never returns.
@@ -159,35 +172,71 @@ impl Acknowledgements {
             }
         }
     }
+}
 
-    async fn write_changes(&self, record: &Arc<UnsyncedRecord>) {
-        let (mut receiver, mut was_failing) = (self.list.subscribe(), false);
-        loop {
-            let PositionList { positions, version } = receiver.borrow_and_update().clone();
-            let record = record.clone();
-            let write = run_blocking(move || record.write_payload(&encode_value(&positions)));
-            let result = write.await.map_err(io::Error::from).flatten();
-            if let (Err(error), false) = (&result, was_failing) {
-                tracing::error!(%error, "cannot record the last acknowledged mutation");
+/// Each mutex is held during its operation.
+struct RecordWriter {
+    acknowledgements: Arc<Acknowledgements>,
+    record: UnsyncedRecord,
+    is_write_failing: Mutex<bool>,
+    is_sync_failing: Mutex<bool>,
+}
+
+impl RecordWriter {
+    /// One job writes and syncs, which saves two thread wakeups per mutation. A second job writes
+    /// the changes that arrive during a slow fsync, so that they survive the end of the process.
+    async fn store_changes(self: Arc<Self>) {
+        let mut receiver = self.acknowledgements.list.subscribe();
+        receiver.mark_changed();
+        let receiver = tokio::sync::Mutex::new(receiver);
+        let run_jobs = async || {
+            loop {
+                drop(receiver.lock().await.changed().await);
+                let writer = self.clone();
+                let job = move || {
+                    writer.write_positions();
+                    writer.sync_positions();
+                };
+                drop(run_blocking(job).await);
             }
-            was_failing = result.is_err();
-            self.written_version.send_replace(Some(version));
-            drop(receiver.changed().await);
-        }
+        };
+        tokio::join!(run_jobs(), run_jobs());
     }
 
-    async fn sync_changes(&self, record: &Arc<UnsyncedRecord>) {
-        let (mut receiver, mut was_failing) = (self.written_version.subscribe(), false);
+    fn write_positions(&self) {
+        let mut is_failing = self.is_write_failing.lock();
+        let PositionList { positions, version } = self.acknowledgements.list.borrow().clone();
+        let result = self.record.write_payload(&encode_value(&positions));
+        if let (Err(error), false) = (&result, *is_failing) {
+            tracing::error!(%error, "cannot record the last acknowledged mutation");
+        }
+        *is_failing = result.is_err();
+        self.acknowledgements
+            .written_version
+            .send_replace(Some(version));
+    }
+
+    /// Returns at once during another job's fsync. That job then syncs again.
+    fn sync_positions(&self) {
+        let Acknowledgements {
+            written_version,
+            synced_version,
+            ..
+        } = &*self.acknowledgements;
         loop {
-            let (record, version) = (record.clone(), *receiver.borrow_and_update());
-            let sync = run_blocking(move || record.sync_payload());
-            let result = sync.await.map_err(io::Error::from).flatten();
-            if let (Err(error), false) = (&result, was_failing) {
+            let (written, synced) = (*written_version.borrow(), *synced_version.borrow());
+            if written <= synced {
+                return;
+            }
+            let Some(mut is_failing) = self.is_sync_failing.try_lock() else {
+                return;
+            };
+            let result = self.record.sync_payload();
+            if let (Err(error), false) = (&result, *is_failing) {
                 tracing::warn!(%error, "cannot sync the record of the last acknowledged mutation");
             }
-            was_failing = result.is_err();
-            self.synced_version.send_replace(version);
-            drop(receiver.changed().await);
+            *is_failing = result.is_err();
+            synced_version.send_replace(written);
         }
     }
 }
@@ -223,8 +272,9 @@ mod tests {
         let acknowledgements = Acknowledgements::default();
         let latest = build_position(99, 99);
         acknowledgements.add_position(latest);
-        let earlier =
-            Vec::from_iter((0..MAX_POSITION_COUNT as u64).map(|it| build_position(it, it)));
+        let earlier = Vec::from_iter(
+            (0..MAX_POSITION_COUNT as u64).map(|index| build_position(index, index)),
+        );
         acknowledgements.add_earlier_positions(earlier.clone());
         assert_eq!(
             acknowledgements.list_positions(),
@@ -238,7 +288,9 @@ mod tests {
         acknowledgements.written_version.send_replace(Some(0));
         let start = tokio::time::Instant::now();
         for index in 1..4 {
-            (acknowledgements.record_position(build_position(1, index))).await;
+            acknowledgements
+                .record_position(build_position(1, index))
+                .await;
         }
         assert_eq!(start.elapsed(), WRITE_TIMEOUT);
     }

@@ -120,7 +120,9 @@ impl CatalogClient {
         let address = self.router.lock().get_address(host);
         let address = address.ok_or_else(|| build_error(&"its address is unknown"))?;
         let request = CatalogRequest::Query(query.into(), self.get_fence());
-        let result = (self.run_attempt(host, &address, &request, &AtomicUsize::new(0))).await;
+        let result = self
+            .run_attempt(host, &address, &request, &AtomicUsize::new(0))
+            .await;
         decode_outcome::<Q>(result.map_err(|error| build_error(&error))?.0)
     }
 
@@ -169,8 +171,12 @@ impl CatalogClient {
         may_wait: impl Fn() -> bool,
     ) -> Result<Acknowledgement, CatalogError> {
         // Nodes delete the segments of a closed lease, also those whose commit was lost.
-        let has_branch =
-            || (self.acknowledgements.list_positions().iter()).any(|it| it.branch.is_some());
+        let has_branch = || {
+            self.acknowledgements
+                .list_positions()
+                .iter()
+                .any(|position| position.branch.is_some())
+        };
         if matches!(command, Command::CloseLease { .. }) && has_branch() {
             Box::pin(self.report_positions(false)).await?;
         }
@@ -230,12 +236,15 @@ impl CatalogClient {
     pub(crate) async fn report_positions(&self, is_complete: bool) -> Result<(), CatalogError> {
         let superseded = self.endpoint.get_superseded_incarnations();
         let mut positions = self.acknowledgements.list_positions();
-        positions.retain(|it| it.branch.is_some() || superseded.contains(&it.incarnation));
+        positions.retain(|position| {
+            position.branch.is_some() || superseded.contains(&position.incarnation)
+        });
         if is_complete || !positions.is_empty() {
             let request = CatalogRequest::ReportPositions(positions, is_complete.then_some(true));
             let (IncludedPositions(included), _) =
                 self.send_idempotent(Route::Leader, &request).await?;
-            (self.acknowledgements).remove_implied_positions(&included.unwrap_or_default());
+            self.acknowledgements
+                .remove_implied_positions(&included.unwrap_or_default());
         }
         Ok(())
     }
@@ -450,12 +459,16 @@ impl CatalogClient {
             let client = self.clone();
             let report = async move {
                 let mut stream = client.open_stream(follower, &address).await?;
-                (stream.send_message(&CatalogRequest::ReportUnreachableLeader(leader))).await?;
+                stream
+                    .send_message(&CatalogRequest::ReportUnreachableLeader(leader))
+                    .await?;
                 stream.receive_message::<CatalogReply<()>>().await
             };
-            (self.endpoint.get_executors()).spawn(Priority::Foreground, async {
-                drop(timeout(REQUEST_TIMEOUT, report).await)
-            });
+            self.endpoint
+                .get_executors()
+                .spawn(Priority::Foreground, async {
+                    drop(timeout(REQUEST_TIMEOUT, report).await)
+                });
         }
     }
 
@@ -488,7 +501,7 @@ impl CatalogClient {
         }) = reply
             && self.router.lock().get_address(leader).is_none()
         {
-            Box::pin(self.learn_addresses(host, address)).await?;
+            Box::pin(self.refresh_addresses(host, address)).await?;
         }
         Ok((reply?, stream))
     }
@@ -524,7 +537,7 @@ impl CatalogClient {
 
     /// Reads the catalog's hosts from the map of `host`. A client without a `ClusterView` has no
     /// other way to reach a leader that joined after its configuration was written.
-    async fn learn_addresses(
+    async fn refresh_addresses(
         &self,
         host: CatalogHostId,
         address: &str,
@@ -542,7 +555,9 @@ impl CatalogClient {
         stream.send_message(&request).await?;
         stream.receive_message::<CatalogReply<()>>().await??;
         if let ClusterUpdate::Map(map, _) = stream.receive_message().await? {
-            (self.router.lock()).add_addresses(&map.membership.catalog_addresses);
+            self.router
+                .lock()
+                .add_addresses(&map.membership.catalog_addresses);
         }
         Ok(())
     }
@@ -602,7 +617,9 @@ impl CatalogClient {
             };
             Box::pin(opening.map(|result| result.map_err(io::Error::other)))
         });
-        let opening = (self.endpoint).open_relayed_stream(leader, follower, &tunnel, options);
+        let opening = self
+            .endpoint
+            .open_relayed_stream(leader, follower, &tunnel, options);
         let stream = opening.await.ok()?;
         self.router.lock().record_relay(Relay {
             is_in_use: true,

@@ -185,10 +185,10 @@ impl ClusterView {
             return Ok(*slot);
         }
         let map = self.get_map();
-        let grant = (map
+        let grant = map
             .get_grant(operator)
-            .filter(|grant| grant.operator == operator))
-        .ok_or(CertificationError::NoGrant(operator))?;
+            .filter(|grant| grant.operator == operator)
+            .ok_or(CertificationError::NoGrant(operator))?;
         self.get_endpoint()
             .get_credentials()
             .get_trust_anchor()
@@ -209,7 +209,10 @@ impl ClusterView {
             .get(&id)
             .ok_or(CertificationError::UnknownNode(id))?;
         let keys = self.verify_keys(id, record)?;
-        if (self.get_endpoint()).is_revoked(Identity::Node(id), &keys.chain_keys) {
+        if self
+            .get_endpoint()
+            .is_revoked(Identity::Node(id), &keys.chain_keys)
+        {
             return Err(CertificationError::Revoked(id));
         }
         Ok(CertifiedNode {

@@ -65,13 +65,14 @@ impl RestoreReports {
         self.witnesses.len() > 1 || self.witnesses.keys().any(is_recent)
     }
 
-    /// Takes the result of `NodeClient::ask_slots`, and returns whether it confirms the incarnation.
+    /// Takes the result of `NodeClient::query_slots`, and returns whether it confirms the incarnation.
     async fn collect_replies(
         &mut self,
         mut replies: FuturesUnordered<impl Future<Output = Option<(NodeId, bool)>>>,
     ) -> bool {
-        let is_short =
-            (self.last_long_check_time).is_some_and(|it| it.elapsed() < LONG_CHECK_INTERVAL);
+        let is_short = self
+            .last_long_check_time
+            .is_some_and(|check_time| check_time.elapsed() < LONG_CHECK_INTERVAL);
         let (mut denial_count, mut deadline) = (0, None);
         while let Some(reply) = match deadline.filter(|_| is_short) {
             Some(deadline) => timeout_at(deadline, replies.next()).await.ok().flatten(),
@@ -80,7 +81,9 @@ impl RestoreReports {
             match reply {
                 Some((node, true)) => {
                     self.witnesses.insert(node.operator, node);
-                    (self.first_report_times.entry(node.operator)).or_insert_with(Instant::now);
+                    self.first_report_times
+                        .entry(node.operator)
+                        .or_insert_with(Instant::now);
                 }
                 Some((node, false)) => {
                     self.witnesses.retain(|_, witness| *witness != node);
@@ -92,7 +95,7 @@ impl RestoreReports {
                 None => {}
             }
         }
-        if !is_short && deadline.is_some_and(|it| it < Instant::now()) {
+        if !is_short && deadline.is_some_and(|deadline| deadline < Instant::now()) {
             self.last_long_check_time = Some(Instant::now());
         }
         denial_count >= MIN_PEER_DENIAL_COUNT && !self.has_veto()
@@ -111,7 +114,7 @@ impl NodeClient {
         let incarnation = map.version.incarnation;
         let endpoint = self.get_view().get_endpoint();
         let slots = Slot::ALL.map(|slot| (slot, choose_nodes(&map, slot, &mut rand::rng())));
-        let mut replies = self.ask_slots(slots.into(), incarnation, reply_timeout);
+        let mut replies = self.query_slots(slots.into(), incarnation, reply_timeout);
         drop(map);
         let (mut witness_count, mut denial_count) = (0, 0);
         while witness_count < MIN_WITNESS_COUNT {
@@ -153,21 +156,21 @@ impl NodeClient {
         let get_slot = |node: NodeId| map.get_grant(node.operator).map(|grant| grant.slot);
         let mut rng =
             StdRng::seed_from_u64(u64::from(node.operator.0) << 32 | u64::from(node.index));
-        let slots = (Slot::ALL
+        let slots = Slot::ALL
             .into_iter()
-            .filter(|&slot| Some(slot) != get_slot(node)))
-        .map(|slot| {
-            let witnesses = reports
-                .list_witnesses()
-                .filter(|&it| get_slot(it) == Some(slot));
-            (
-                slot,
-                witnesses
-                    .chain(choose_nodes(&map, slot, &mut rng))
-                    .collect(),
-            )
-        });
-        let replies = self.ask_slots(
+            .filter(|&slot| Some(slot) != get_slot(node))
+            .map(|slot| {
+                let witnesses = reports
+                    .list_witnesses()
+                    .filter(|&witness| get_slot(witness) == Some(slot));
+                (
+                    slot,
+                    witnesses
+                        .chain(choose_nodes(&map, slot, &mut rng))
+                        .collect(),
+                )
+            });
+        let replies = self.query_slots(
             Vec::from_iter(slots),
             map.version.incarnation,
             reply_timeout,
@@ -177,7 +180,7 @@ impl NodeClient {
     }
 
     /// For the nodes of each of `slots`, yields the first answer to whether `incarnation` is superseded.
-    fn ask_slots(
+    fn query_slots(
         &self,
         slots: Vec<(Slot, Vec<NodeId>)>,
         incarnation: CatalogIncarnation,
@@ -218,12 +221,18 @@ async fn fetch_first_answer<N, T, F: Future<Output = Option<T>>>(
 
 fn choose_nodes(map: &ClusterMap, slot: Slot, rng: &mut impl Rng) -> Vec<NodeId> {
     let operator = map.membership.slot_operators[slot.to_index()];
-    let nodes = (map.nodes.iter())
+    let nodes = map
+        .nodes
+        .iter()
         .filter(|(id, record)| Some(id.operator) == operator && record.state == NodeState::In);
     let mut nodes = Vec::from_iter(nodes.map(|(&id, _)| id));
     // They serve reads while the owners are down.
-    let previous_owners = (map.previous_owners.iter()).filter(|((_, other), _)| *other == slot);
-    let mut previous_owners = BTreeSet::from_iter(previous_owners.flat_map(|it| it.1).copied());
+    let previous_owners = map
+        .previous_owners
+        .iter()
+        .filter(|((_, other), _)| *other == slot);
+    let mut previous_owners =
+        BTreeSet::from_iter(previous_owners.flat_map(|entry| entry.1).copied());
     previous_owners.retain(|id| !nodes.contains(id));
     let mut previous_owners = Vec::from_iter(previous_owners);
     previous_owners.shuffle(rng);
@@ -248,7 +257,7 @@ mod tests {
         answers: [Option<bool>; 2],
         delay: Duration,
     ) -> bool {
-        let answers = answers.map(|it| (it, delay)).into_iter();
+        let answers = answers.map(|answer| (answer, delay)).into_iter();
         let answers = answers.chain([(Some(false), Duration::ZERO); 3]);
         let replies = (0..).zip(answers).map(async |(number, (answer, delay))| {
             sleep(delay).await;
@@ -302,7 +311,8 @@ mod tests {
         });
         for group in 0..3 {
             for (slot, node) in Slot::ALL.into_iter().zip(nodes) {
-                (map.previous_owners).insert((GroupId(group), slot), vec![node]);
+                map.previous_owners
+                    .insert((GroupId(group), slot), vec![node]);
             }
         }
         assert_eq!(

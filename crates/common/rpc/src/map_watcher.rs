@@ -118,7 +118,9 @@ impl MapWatcher {
         let version = (map.version != MapVersion::default()).then_some(map.version);
         let node_scope = self.list_stored_groups.as_ref().map(|list_groups| {
             let (stored, mut groups) = (list_groups(), GroupSet::default());
-            let is_complete = (stored.iter()).all(|&group| map.get_assignments(group).is_some());
+            let is_complete = stored
+                .iter()
+                .all(|&group| map.get_assignments(group).is_some());
             groups.extend(stored);
             groups.extend(map.node_groups.iter().flatten().map(|(&group, _)| group));
             NodeScope {
@@ -205,7 +207,8 @@ impl MapWatcher {
             _ => (self.map.borrow().version.incarnation, None),
         };
         let endpoint = self.catalog.get_endpoint();
-        (endpoint.adopt_incarnation(incarnation, &ancestors.unwrap_or_default()))
+        endpoint
+            .adopt_incarnation(incarnation, &ancestors.unwrap_or_default())
             .then_some(())
             .ok_or_else(|| format!("a restore has superseded catalog incarnation {incarnation}"))
     }
@@ -227,7 +230,9 @@ impl MapWatcher {
 
     /// Copies the map, which can be megabytes, only if another task holds it.
     fn apply_delta(&self, delta: MapDelta, is_node_delta: bool) -> Result<(), WatchError> {
-        (delta.get_feature_level()).map_or(Ok(()), |level| self.check_level(level))?;
+        delta
+            .get_feature_level()
+            .map_or(Ok(()), |level| self.check_level(level))?;
         // A replica that lags behind this process sends deltas that it already has.
         if self.map.borrow().version.includes_version(delta.version) {
             return Ok(());
@@ -245,7 +250,9 @@ impl MapWatcher {
     }
 
     fn apply_membership(&self, map: &ClusterMap) {
-        (self.catalog.get_endpoint()).apply_map_revocations(&map.membership);
+        self.catalog
+            .get_endpoint()
+            .apply_map_revocations(&map.membership);
         let mut router = self.catalog.get_router().lock();
         router.add_addresses(&map.membership.catalog_addresses);
         router.node_count = map.nodes.len();

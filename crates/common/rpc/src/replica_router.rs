@@ -113,12 +113,11 @@ impl ReplicaRouter {
         start: CatalogHostId,
         excluded: &[CatalogHostId],
     ) -> Option<(CatalogHostId, String)> {
-        (self
-            .addresses
+        self.addresses
             .range(start..)
-            .chain(self.addresses.range(..start)))
-        .find(|(host, _)| !excluded.contains(host))
-        .map(|(host, address)| (*host, address.clone()))
+            .chain(self.addresses.range(..start))
+            .find(|(host, _)| !excluded.contains(host))
+            .map(|(host, address)| (*host, address.clone()))
     }
 
     pub fn record_answer(&mut self, route: Route, host: CatalogHostId) {
@@ -139,7 +138,10 @@ impl ReplicaRouter {
 
     /// Keeps a relay to the same leader that is in use.
     pub fn record_relay(&mut self, relay: Relay) {
-        if !self.find_relay(relay.leader).is_some_and(|it| it.is_in_use) {
+        if !self
+            .find_relay(relay.leader)
+            .is_some_and(|known| known.is_in_use)
+        {
             self.relay = Some(relay);
         }
     }

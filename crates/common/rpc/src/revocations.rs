@@ -21,7 +21,8 @@ pub(crate) async fn return_lost_revocations(
     let mut changes = catalog.get_endpoint().subscribe_revocations();
     loop {
         let known = catalog.get_endpoint().get_permanent_revocations().signed;
-        let mut lost: Vec<_> = (known.difference(&maps.borrow().membership.signed_revocations))
+        let mut lost: Vec<_> = known
+            .difference(&maps.borrow().membership.signed_revocations)
             .cloned()
             .collect();
         if lost.is_empty() {
@@ -34,7 +35,12 @@ pub(crate) async fn return_lost_revocations(
         // Every process does this at once, so each starts with another revocation.
         lost.shuffle(&mut rand::rng());
         for signed in lost {
-            if (maps.borrow().membership.signed_revocations).contains(&signed) {
+            if maps
+                .borrow()
+                .membership
+                .signed_revocations
+                .contains(&signed)
+            {
                 continue;
             }
             let revocation = signed.revocation;

@@ -9,7 +9,7 @@ use coravel_protocol::command::Command;
 use coravel_protocol::head::has_catalog_lease;
 use coravel_protocol::query::{GetProcess, TypedQuery};
 use coravel_transport::Stream;
-use coravel_types::{CatalogHostId, Software};
+use coravel_types::{CatalogHostId, SoftwareVersion};
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -47,7 +47,9 @@ impl CatalogClient {
         };
         let ((), mut stream) = self.send_idempotent(Route::Leader, &request).await?;
         let reply = stream.receive_message::<CatalogReply<QueryOutcome>>();
-        let reply = (timeout(SETTLEMENT_TIMEOUT, reply).await).map_err(build_unavailable)?;
+        let reply = timeout(SETTLEMENT_TIMEOUT, reply)
+            .await
+            .map_err(build_unavailable)?;
         decode_outcome::<Q>(
             reply
                 .map_err(build_unavailable)?
@@ -67,7 +69,8 @@ impl CatalogClient {
             return Ok(());
         }
         if process.record.is_none() {
-            (self.run_command(Command::RegisterSoftware(Software::get_own()))).await?;
+            self.run_command(Command::RegisterSoftware(SoftwareVersion::get_own()))
+                .await?;
         }
         let process = self.run_settled_query(GetProcess::FROM_THIS_RELEASE, Urgency::Immediate);
         match process.await?.record {

@@ -14,9 +14,24 @@ use std::{thread, time::Duration};
 
 /// Smaller buffers come from the allocator.
 const MIN_POOLED_SIZE: usize = 16 << 10;
-/// Capacities are 1.25 times a power of two, since typical sizes just exceed a power of two.
-const MIN_CAPACITY: usize = 40 << 10;
-const CLASS_COUNT: usize = 12;
+/// Except for `DATA_CAPACITY`, these are 1.25 times a power of two, since typical sizes just exceed
+/// a power of two.
+const CAPACITIES: [usize; 13] = [
+    40 << 10,
+    80 << 10,
+    160 << 10,
+    DATA_CAPACITY,
+    320 << 10,
+    640 << 10,
+    1280 << 10,
+    2560 << 10,
+    5 << 20,
+    10 << 20,
+    20 << 20,
+    40 << 20,
+    80 << 20,
+];
+const CLASS_COUNT: usize = CAPACITIES.len();
 const SHARD_COUNT: usize = 64;
 /// All CPUs share one shard from this size on. Such a region exceeds a core's cache, and a stock
 /// for each CPU would multiply the page faults (journal/performance.md).
@@ -29,9 +44,10 @@ const TRIM_INTERVAL: Duration = Duration::from_secs(20);
 const OFFSET_RANGE: usize = 4096;
 const OFFSET_STEP: usize = 11 * CACHE_LINE_SIZE;
 const HUGE_PAGE_SIZE: usize = 2 << 20;
-/// The capacity for a data message or a stripe. Such regions take nearly all passes over the data and
-/// are nearly full, so they may share huge pages. In others, those would make untouched parts resident.
-const DATA_CAPACITY: usize = 320 << 10;
+/// The capacity for a data message or a stripe of the default geometry. Such regions take nearly all
+/// passes over the data and are nearly full, so they may share huge pages. In others, those would
+/// make untouched parts resident.
+const DATA_CAPACITY: usize = 260 << 10;
 
 static POOLS: [[Shard; SHARD_COUNT]; 4] = [const { [const { Shard::new() }; SHARD_COUNT] }; 4];
 static PAGE_ALLOCATOR: PageAllocator = PageAllocator::new(Advice::NoHugePage);
@@ -168,22 +184,24 @@ impl Region {
         if size < MIN_POOLED_SIZE {
             return None;
         }
-        let class = size.div_ceil(MIN_CAPACITY).next_power_of_two().ilog2() as usize;
+        let class = CAPACITIES.iter().position(|&capacity| size <= capacity)?;
         let shard_index = if size < MIN_SHARED_SIZE {
             rustix::thread::sched_getcpu() % SHARD_COUNT
         } else {
             0
         };
         let shards = &POOLS[pool as usize];
-        let free_list = shards[shard_index].0.get(class)?;
-        let reused = (shards[shard_index..].iter().chain(&shards[..shard_index]))
+        let free_list = &shards[shard_index].0[class];
+        let reused = shards[shard_index..]
+            .iter()
+            .chain(&shards[..shard_index])
             .find_map(|shard| shard.0[class].lock().pop_mapping());
         let mapping = match reused {
             Some(mapping) => {
                 FREE_BYTES.fetch_sub(mapping.memory.len(), Ordering::SeqCst);
                 mapping
             }
-            None => Mapping::create(pool, MIN_CAPACITY << class)?,
+            None => Mapping::create(pool, CAPACITIES[class])?,
         };
         Some(Self {
             mapping: Some(mapping),
@@ -193,11 +211,15 @@ impl Region {
     }
 
     pub fn get_bytes(&self) -> &[u8] {
-        (self.mapping.as_ref()).map_or(&[], |mapping| &mapping.memory[mapping.offset..])
+        self.mapping
+            .as_ref()
+            .map_or(&[], |mapping| &mapping.memory[mapping.offset..])
     }
 
     pub fn get_bytes_mut(&mut self) -> &mut [u8] {
-        (self.mapping.as_mut()).map_or(&mut [], |mapping| &mut mapping.memory[mapping.offset..])
+        self.mapping
+            .as_mut()
+            .map_or(&mut [], |mapping| &mut mapping.memory[mapping.offset..])
     }
 }
 
@@ -229,7 +251,6 @@ fn start_trimmer() {
 }
 
 fn run_trimmer() {
-    crate::CpuClass::Read.lower_current_thread();
     while FREE_BYTES.load(Ordering::SeqCst) > 0 {
         thread::sleep(TRIM_INTERVAL);
         for free_list in POOLS.iter().flatten().flat_map(|shard| &shard.0) {
@@ -253,8 +274,7 @@ mod tests {
 
     #[test]
     fn buffers_are_aligned_and_have_the_requested_size() {
-        let capacities = (0..=CLASS_COUNT).map(|class| MIN_CAPACITY << class);
-        for boundary in capacities.chain([1, MIN_POOLED_SIZE]) {
+        for boundary in CAPACITIES.into_iter().chain([1, MIN_POOLED_SIZE]) {
             for size in boundary - 1..=boundary + 1 {
                 let buffer = Buffer::allocate(size);
                 assert_eq!((buffer.len(), buffer.as_ptr().addr() % 64), (size, 0));
@@ -283,10 +303,21 @@ mod tests {
     fn only_messages_and_stripes_share_huge_pages() {
         let is_supported = std::fs::exists("/sys/kernel/mm/transparent_hugepage").unwrap();
         enable_huge_data_pages();
-        for (capacity, expected) in [(160 << 10, false), (320 << 10, true), (640 << 10, false)] {
+        for (capacity, expected) in [(160 << 10, false), (260 << 10, true), (320 << 10, false)] {
             let mapping = Mapping::create(Pool::Message, capacity).unwrap();
             let actual = has_huge_page_advice(&mapping.memory);
             assert_eq!(actual, expected && is_supported, "capacity={capacity}");
+        }
+    }
+
+    #[test]
+    fn region_of_a_stripe_or_a_data_message_is_nearly_full() {
+        for size in [256 << 10, 259 << 10] {
+            for pool in [Pool::Message, Pool::Plaintext, Pool::Ciphertext] {
+                let region = Region::take(pool, size).unwrap();
+                let mapped_size = region.mapping.as_ref().unwrap().memory.len();
+                assert!(mapped_size <= size + size / 32, "mapped_size={mapped_size}");
+            }
         }
     }
 
@@ -326,8 +357,8 @@ mod tests {
     #[test]
     fn trimming_removes_only_mappings_unused_for_a_whole_interval() {
         let mut list = FreeList::new();
-        (list.mappings)
-            .extend((0..3).map(|_| Mapping::create(Pool::Message, MIN_CAPACITY).unwrap()));
+        list.mappings
+            .extend((0..3).map(|_| Mapping::create(Pool::Message, CAPACITIES[0]).unwrap()));
         assert_eq!(list.remove_unused().len(), 0);
         let mapping = list.pop_mapping().unwrap();
         list.mappings.push(mapping);

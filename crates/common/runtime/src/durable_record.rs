@@ -189,7 +189,8 @@ impl UnsyncedRecord {
 
     pub fn write_payload(&self, payload: &[u8]) -> io::Result<()> {
         let (sequence, payload) = (0, payload.to_vec());
-        (self.0).write_all_at(&encode_content(&Content { sequence, payload }), 0)
+        self.0
+            .write_all_at(&encode_content(&Content { sequence, payload }), 0)
     }
 
     pub fn sync_payload(&self) -> io::Result<()> {
@@ -257,7 +258,9 @@ fn write_copy([path, other_path]: &[PathBuf; 2], content: &Content) -> io::Resul
         Ok(file) => overwrite_file(&file, &[&bytes], padded_size),
         Err(error) if error.kind() == ErrorKind::NotFound => {
             bytes.resize(padded_size, 0);
-            let owner = fs::symlink_metadata(other_path).ok().map(|it| it.uid());
+            let owner = fs::symlink_metadata(other_path)
+                .ok()
+                .map(|metadata| metadata.uid());
             private_file::write_owned_file(path, &bytes, ExistingFile::Refuse, owner)
         }
         Err(error) => Err(error),

@@ -1,14 +1,13 @@
 //! The threads of each CPU class.
 
 use crate::CpuClass;
-use crate::idle_policy::{CpuDemand, CpuDemandGuard, IdlePolicy};
 use crate::simulator::BoxFuture;
 use coravel_types::WorkClass;
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
@@ -34,13 +33,23 @@ impl From<WorkClass> for Priority {
 }
 
 thread_local! {
+    /// Set on the threads of every executor.
+    static THREAD_CLASS: Cell<Option<CpuClass>> = const { Cell::new(None) };
     /// While a movable task is polled: the class of this thread, and the class that it asks for.
     static MOVABLE_TASK_CLASSES: Cell<Option<(CpuClass, CpuClass)>> = const { Cell::new(None) };
 }
 
 /// Runs tasks by CPU class. The threads stop when the last clone is dropped.
 #[derive(Clone, Debug)]
-pub struct Executors(Arc<[Executor; 3]>);
+pub struct Executors(Arc<ExecutorSet>);
+
+#[derive(Debug)]
+struct ExecutorSet {
+    /// By `CpuClass`.
+    classes: [Executor; 3],
+    /// Started by its first use. `None` if that failed.
+    serial: OnceLock<Option<Executor>>,
+}
 
 #[derive(Debug)]
 struct Executor {
@@ -48,28 +57,30 @@ struct Executor {
     runtime: Option<Runtime>,
     handle: Handle,
     thread_count: usize,
-    /// Only that of `CpuClass::Background` ever has a demand.
-    idle_policy: Option<Arc<IdlePolicy>>,
 }
 
 impl Executors {
     /// Reads and uploads each get `foreground_thread_count` threads.
     pub fn new(foreground_thread_count: usize, background_thread_count: usize) -> io::Result<Self> {
-        Ok(Self(Arc::new([
+        Ok(Self::from_classes([
             Executor::start(CpuClass::Read, foreground_thread_count)?,
             Executor::start(CpuClass::Upload, foreground_thread_count)?,
             Executor::start(CpuClass::Background, background_thread_count)?,
-        ])))
+        ]))
+    }
+
+    fn from_classes(classes: [Executor; 3]) -> Self {
+        let serial = OnceLock::new();
+        Self(Arc::new(ExecutorSet { classes, serial }))
     }
 
     /// Runs every class on the caller's runtime. Panics outside a runtime.
     pub fn from_current_runtime() -> Self {
-        Self(Arc::new(CpuClass::ALL.map(|_| Executor {
+        Self::from_classes(CpuClass::ALL.map(|_| Executor {
             runtime: None,
             handle: Handle::current(),
             thread_count: 1,
-            idle_policy: None,
-        })))
+        }))
     }
 
     pub fn spawn<F>(&self, class: impl Into<CpuClass>, future: F) -> JoinHandle<F::Output>
@@ -106,27 +117,45 @@ impl Executors {
     }
 
     pub fn get_handle(&self, class: impl Into<CpuClass>) -> &Handle {
-        &self.0[class.into() as usize].handle
+        &self.0.classes[class.into() as usize].handle
+    }
+
+    /// Returns a runtime of the read class that has one thread. A runtime with several wakes an
+    /// idle thread at most events, which costs more than a short task
+    /// (journal/where-an-upload-spends-its-time.md). Call it from a thread of the read class.
+    pub fn get_serial_handle(&self) -> &Handle {
+        let start_executor = || {
+            Executor::start(CpuClass::Read, 1)
+                .inspect_err(|error| tracing::warn!(%error, "cannot start the serial thread"))
+                .ok()
+        };
+        let executor = self
+            .has_own_threads()
+            .then(|| self.0.serial.get_or_init(start_executor));
+        match executor {
+            Some(Some(executor)) => &executor.handle,
+            _ => self.get_handle(CpuClass::Read),
+        }
     }
 
     /// Returns 1 if the runtime is the caller's.
     pub fn get_thread_count(&self, class: impl Into<CpuClass>) -> usize {
-        self.0[class.into() as usize].thread_count
-    }
-
-    /// The background threads run under `SCHED_IDLE` while all demands are for `SpareTime`, and
-    /// there is one. A change takes up to 200 ms. Does nothing if the runtime is the caller's.
-    pub fn add_background_demand(&self, demand: CpuDemand) -> CpuDemandGuard {
-        match &self.0[CpuClass::Background as usize].idle_policy {
-            Some(policy) => policy.add_demand(demand, self.get_handle(CpuClass::Read)),
-            None => CpuDemandGuard::NONE,
-        }
+        self.0.classes[class.into() as usize].thread_count
     }
 
     /// Returns false if every class runs on the caller's runtime.
     pub fn has_own_threads(&self) -> bool {
-        self.0[CpuClass::Background as usize].runtime.is_some()
+        self.0.classes[CpuClass::Background as usize]
+            .runtime
+            .is_some()
     }
+}
+
+/// Returns the caller's runtime if it is that of an executor of the read class.
+pub fn find_read_class_runtime() -> Option<Handle> {
+    Handle::try_current()
+        .ok()
+        .filter(|_| THREAD_CLASS.get() == Some(CpuClass::Read))
 }
 
 /// Moves the whole calling task to the threads of `class`, where its new tasks then start too.
@@ -177,23 +206,19 @@ impl Executor {
             let message = format!("the {name} thread count must be at least 1, got 0");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let idle_policy = Arc::new(IdlePolicy::new(thread_count));
-        let (started, stopped) = (idle_policy.clone(), idle_policy.clone());
         let runtime = Builder::new_multi_thread()
             .worker_threads(thread_count)
             .thread_name(name)
             .on_thread_start(move || {
                 class.lower_current_thread();
-                started.add_current_thread();
+                THREAD_CLASS.set(Some(class));
             })
-            .on_thread_stop(move || stopped.remove_current_thread())
             .enable_all()
             .build()?;
         Ok(Self {
             handle: runtime.handle().clone(),
             runtime: Some(runtime),
             thread_count,
-            idle_policy: Some(idle_policy),
         })
     }
 }

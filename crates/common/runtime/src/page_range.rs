@@ -2,7 +2,7 @@
 //!
 //! `mmap` takes the process's address space lock exclusively, and page faults then queue for it too.
 //! Each thread of a lower CPU class in that queue delays the read threads until it is scheduled, so
-//! one call per buffer stalls reads for seconds (journal/bug-109-rebuild-latency.md).
+//! one call per buffer stalls reads for seconds (journal/bugs/bug-109-rebuild-latency.md).
 
 use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
@@ -89,13 +89,15 @@ impl PageAllocator {
     /// Returns at least `size` zeroed bytes, or `None` if the kernel refuses a mapping.
     pub fn allocate_pages(&self, size: usize) -> Option<PageRange> {
         let mut unused = self.unused.lock();
-        if let Some(pages) = unused.as_mut().and_then(|it| it.split_prefix(size)) {
+        if let Some(pages) = unused.as_mut().and_then(|range| range.split_prefix(size)) {
             return Some(pages);
         }
         let batch = MmapMut::map_anon(size.next_multiple_of(BATCH_SIZE)).ok()?;
         // A kernel without transparent huge pages fails, and uses 4 KiB pages.
         let _ = batch.advise(self.advice);
-        (unused.insert(PageRange::from_mapping(batch))).split_prefix(size)
+        unused
+            .insert(PageRange::from_mapping(batch))
+            .split_prefix(size)
     }
 }
 

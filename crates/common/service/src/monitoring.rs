@@ -70,9 +70,10 @@ fn build_response(
         "/metrics" => (StatusCode::OK, metrics.encode_text().into()),
         "/health/live" => (StatusCode::OK, "live\n".into()),
         "/health/ready" => {
-            let (status, verdict) = match readiness.is_ready() {
-                true => (StatusCode::OK, "ready"),
-                false => (StatusCode::SERVICE_UNAVAILABLE, "not ready"),
+            let (status, verdict) = if readiness.is_ready() {
+                (StatusCode::OK, "ready")
+            } else {
+                (StatusCode::SERVICE_UNAVAILABLE, "not ready")
             };
             let lines = [verdict.to_owned()]
                 .into_iter()

@@ -5,7 +5,7 @@ use coravel_protocol::command::Command;
 use coravel_protocol::process::{MAX_PROBLEM_COUNT, MAX_PROBLEM_SIZE, ProcessHealth};
 use coravel_protocol::query::GetProcess;
 use coravel_rpc::{CatalogClient, CatalogError};
-use coravel_types::{Software, UnsupportedLevel};
+use coravel_types::{SoftwareVersion, UnsupportedLevel};
 use std::time::{Duration, UNIX_EPOCH};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -57,7 +57,8 @@ impl ProcessRecorder {
                 }
                 Err(error) => {
                     let description = format!("cannot register its release: {error}");
-                    (self.readiness).set_problem(ProblemKind::Registration, Some(description));
+                    self.readiness
+                        .set_problem(ProblemKind::Registration, Some(description));
                     MIN_UPDATE_INTERVAL
                 }
             };
@@ -70,21 +71,26 @@ impl ProcessRecorder {
     }
 
     async fn update_record(&mut self) -> Result<(), UpdateError> {
-        let software = Software::get_own();
+        let software = SoftwareVersion::get_own();
         let response = self
             .catalog
             .run_query(GetProcess::FROM_THIS_RELEASE)
             .await?;
-        (software.feature_levels).check_level(response.feature_level)?;
+        software
+            .feature_levels
+            .check_level(response.feature_level)?;
         let record = response.record;
-        if record.as_ref().is_none_or(|it| it.software != software) {
+        if record
+            .as_ref()
+            .is_none_or(|record| record.software != software)
+        {
             let command = Command::RegisterSoftware(software);
             self.catalog.run_command(command).await?;
         }
         self.is_registered = true;
         self.readiness.set_problem(ProblemKind::Registration, None);
         let health = self.build_health();
-        if record.is_none_or(|it| it.health.as_ref() != Some(&health)) {
+        if record.is_none_or(|record| record.health.as_ref() != Some(&health)) {
             let command = Command::ReportHealth(health);
             self.catalog.run_command(command).await?;
         }
@@ -99,8 +105,9 @@ impl ProcessRecorder {
             problem.truncate(problem.floor_char_boundary(MAX_PROBLEM_SIZE));
         }
         ProcessHealth {
-            certificate_expiry_unix_seconds: (expiry.duration_since(UNIX_EPOCH))
-                .map_or(0, |it| it.as_secs()),
+            certificate_expiry_unix_seconds: expiry
+                .duration_since(UNIX_EPOCH)
+                .map_or(0, |duration| duration.as_secs()),
             problems,
         }
     }

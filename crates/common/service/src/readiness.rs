@@ -64,7 +64,12 @@ impl Readiness {
 
     pub fn is_ready(&self) -> bool {
         self.0.is_role_ready.load(Ordering::Acquire)
-            && (self.0.problems.lock().keys()).all(|kind| kind.allows_readiness())
+            && self
+                .0
+                .problems
+                .lock()
+                .keys()
+                .all(|kind| kind.allows_readiness())
     }
 
     /// Sets or clears the problem of `kind`.

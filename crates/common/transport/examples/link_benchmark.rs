@@ -96,17 +96,18 @@ impl Benchmark {
             receive_window: self.arguments.window,
             ..StreamOptions::default()
         };
-        let mut stream = (self
+        let mut stream = self
             .endpoint
-            .open_stream(server.identity, &server.address, options))
-        .await?;
+            .open_stream(server.identity, &server.address, options)
+            .await?;
         stream.send_message(&request).await?;
         Ok(stream)
     }
 
     async fn open_chain(&self, servers: &[Server]) -> Result<Stream> {
         let upstream_servers = servers[1..].to_vec();
-        (self.send_request(&servers[0], Request::Transfer { upstream_servers })).await
+        self.send_request(&servers[0], Request::Transfer { upstream_servers })
+            .await
     }
 
     async fn handle_stream(&self, mut stream: Stream) -> Result<()> {
@@ -121,7 +122,9 @@ impl Benchmark {
         }
         let mut upstream = self.open_chain(&upstream_servers).await?;
         while let Some(mut sum) = upstream.receive_bytes().await? {
-            (sum.iter_mut().zip(&self.message)).for_each(|(byte, own_byte)| *byte ^= own_byte);
+            sum.iter_mut()
+                .zip(&self.message)
+                .for_each(|(byte, own_byte)| *byte ^= own_byte);
             stream.send_bytes(&sum).await?;
         }
         Ok(())

@@ -140,7 +140,9 @@ async fn main() -> Result<()> {
     }
     for route in vec![load_route.clone(); arguments.load_count] {
         tokio::spawn(async move {
-            while (route.fetch_messages(load_class, LOAD_MESSAGE_COUNT).await)
+            while route
+                .fetch_messages(load_class, LOAD_MESSAGE_COUNT)
+                .await
                 .inspect_err(|error| eprintln!("{error}"))
                 .is_ok()
             {}

@@ -7,9 +7,9 @@ use crate::admission::get_descriptor_limit;
 use crate::connection::{Connection, ConnectionOwner, MAX_TIMER_DELAY};
 use crate::endpoint::{EndpointContext, HANDSHAKE_TIMEOUT};
 use crate::socket::connect_socket;
+use crate::stream::ConnectionClass;
 use crate::tunnel::{TunnelOpener, create_tunnel_socket};
 use crate::{ConnectionError, Stream, StreamOptions, TransportError, tls};
-use coravel_runtime::CpuClass;
 use coravel_types::Identity;
 use parking_lot::{Mutex, RwLock};
 use rustls::AlertDescription;
@@ -32,14 +32,14 @@ pub(crate) const REVOKED_ALERT: rustls::Error =
 
 pub(crate) struct Dialer {
     context: Arc<EndpointContext>,
-    pools: RwLock<BTreeMap<(Identity, CpuClass), PoolsByAddress>>,
+    pools: RwLock<BTreeMap<(Identity, ConnectionClass), PoolsByAddress>>,
 }
 
 type PoolsByAddress = Vec<Arc<Pool>>;
 
 struct Pool {
     peer: Identity,
-    class: CpuClass,
+    class: ConnectionClass,
     address: String,
     state: Mutex<PoolState>,
     /// Notified when a dial ends or a suspect connection recovers.
@@ -74,7 +74,7 @@ impl Dialer {
         tunnel: Option<&TunnelOpener>,
         options: StreamOptions,
     ) -> Result<Stream, TransportError> {
-        let pool = self.get_pool(peer, address, options.select_cpu_class());
+        let pool = self.get_pool(peer, address, options.select_connection_class());
         if let Some(stream) = pool.try_open_stream(&self.context, tunnel, options) {
             return Ok(stream);
         }
@@ -101,7 +101,7 @@ impl Dialer {
         self.pools.write().clear();
     }
 
-    fn get_pool(&self, peer: Identity, address: &str, class: CpuClass) -> Arc<Pool> {
+    fn get_pool(&self, peer: Identity, address: &str, class: ConnectionClass) -> Arc<Pool> {
         let find_pool = |pools: &PoolsByAddress| {
             let pool = pools.iter().find(|pool| pool.address == address);
             pool.cloned()
@@ -122,7 +122,7 @@ impl Dialer {
 }
 
 impl Pool {
-    fn new(peer: Identity, address: &str, class: CpuClass) -> Self {
+    fn new(peer: Identity, address: &str, class: ConnectionClass) -> Self {
         Self {
             peer,
             class,
@@ -157,7 +157,7 @@ impl Pool {
             && state
                 .connections
                 .iter()
-                .any(|it| it.state.lock().is_suspect(now))
+                .any(|connection| connection.state.lock().is_suspect(now))
         {
             state.retire_idle_connections(now);
         }
@@ -361,7 +361,8 @@ impl PoolState {
 
     /// Releases their file descriptors.
     fn remove_closed_connections(&mut self) {
-        (self.connections).retain(|connection| !connection.state.lock().is_closed());
+        self.connections
+            .retain(|connection| !connection.state.lock().is_closed());
     }
 }
 

@@ -86,9 +86,9 @@ impl Frame {
             (4, 1.., APPLICATION_CLOSE_CODE, code) => {
                 Some(Self::Close(id, Some(AbortReason::Application(code))))
             }
-            (4, 1.., code, 0) => {
-                (CLOSE_REASONS.get(code as usize)).map(|reason| Self::Close(id, *reason))
-            }
+            (4, 1.., code, 0) => CLOSE_REASONS
+                .get(code as usize)
+                .map(|reason| Self::Close(id, *reason)),
             (5, 0, 0, 0) => Some(Self::Ping),
             (6, 0, 0, 0) => Some(Self::Pong),
             (7, 0, chunk_count @ 1.., 0) => Some(Self::Receipt(chunk_count)),

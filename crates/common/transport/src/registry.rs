@@ -29,8 +29,12 @@ pub(crate) struct Registration {
 
 impl Entries {
     fn is_revoked(&self, peer: Identity, keys: &[PublicKey]) -> bool {
-        (self.revocations.iter()).any(|revocation| revocation.covers_identity(peer))
-            || (keys.iter()).any(|&key| self.revocations.contains(&Revocation::Key(key)))
+        self.revocations
+            .iter()
+            .any(|revocation| revocation.covers_identity(peer))
+            || keys
+                .iter()
+                .any(|&key| self.revocations.contains(&Revocation::Key(key)))
     }
 
     fn check_admission(&self, connection: &Connection) -> Result<(), ConnectionError> {
@@ -55,7 +59,8 @@ impl Registry {
         connection: &Arc<Connection>,
     ) -> Result<Registration, ConnectionError> {
         let mut entries = self.0.write();
-        (entries.check_admission(connection))
+        entries
+            .check_admission(connection)
             .inspect_err(|cause| connection.close(cause.clone()))?;
         entries.registration_count += 1;
         let key = (connection.peer, entries.registration_count);

@@ -41,9 +41,12 @@ impl PermanentRevocations {
         self.unsigned.extend(&other.unsigned);
         self.has_first_map |= other.has_first_map;
         self.used_incarnations.extend(&other.used_incarnations);
-        (self.superseded_incarnations).extend(&other.superseded_incarnations);
+        self.superseded_incarnations
+            .extend(&other.superseded_incarnations);
         for (&operator, grant) in &other.slot_grants {
-            (self.slot_grants.entry(operator)).or_insert_with(|| grant.clone());
+            self.slot_grants
+                .entry(operator)
+                .or_insert_with(|| grant.clone());
         }
     }
 }
@@ -95,7 +98,9 @@ impl Endpoint {
             return false;
         }
         let others = permanent.used_incarnations.union(ancestors);
-        (permanent.superseded_incarnations).extend(others.filter(|&&other| other != incarnation));
+        permanent
+            .superseded_incarnations
+            .extend(others.filter(|&&other| other != incarnation));
         permanent.used_incarnations.insert(incarnation);
         true
     }
@@ -110,7 +115,11 @@ impl Endpoint {
                     permanent.signed.insert(signed.clone());
                 }
             }
-            for grant in (membership.operators.values()).filter_map(|it| it.grant.as_ref()) {
+            for grant in membership
+                .operators
+                .values()
+                .filter_map(|operator| operator.grant.as_ref())
+            {
                 if !permanent.slot_grants.contains_key(&grant.operator)
                     && anchor.verify_slot_grant(grant).is_ok()
                 {
@@ -132,7 +141,11 @@ impl Endpoint {
     fn update_revocations(&self, update: impl FnOnce(&mut TrackedRevocations)) {
         let mut tracked = self.context.revocations.0.lock();
         update(&mut tracked);
-        let signed = tracked.permanent.signed.iter().map(|it| &it.revocation);
+        let signed = tracked
+            .permanent
+            .signed
+            .iter()
+            .map(|signed| &signed.revocation);
         let revocations = signed.chain(tracked.permanent.unsigned.union(&tracked.listed));
         self.set_revocations(revocations.copied().collect());
         self.context.revocations.1.send_replace(());

@@ -29,6 +29,8 @@ pub struct StreamOptions {
     /// Set for a stream of large messages. It takes an idle connection if there is one, and the task
     /// that receives from it then reads the socket itself.
     pub is_bulk: bool,
+    /// Asks the peer to serve a small upload on its serial thread, which takes less CPU time.
+    pub prefers_serial_thread: bool,
     /// The peer may start a message while fewer bytes than this are in transit or unread.
     pub receive_window: u32,
     /// The stream fails with `PeerSilent` when the peer's process sends nothing at all for this
@@ -44,6 +46,7 @@ impl Default for StreamOptions {
         Self {
             class: WorkClass::Read,
             is_bulk: false,
+            prefers_serial_thread: false,
             receive_window: INITIAL_WINDOW,
             silence_timeout: Duration::from_secs(10),
             max_message_size: MAX_MESSAGE_SIZE,
@@ -53,10 +56,30 @@ impl Default for StreamOptions {
 
 impl StreamOptions {
     /// A small upload takes less CPU time than its move to the upload threads would save.
-    pub(crate) fn select_cpu_class(&self) -> CpuClass {
+    pub(crate) fn select_connection_class(&self) -> ConnectionClass {
         match self.class {
-            WorkClass::Upload if !self.is_bulk => CpuClass::Read,
-            class => class.into(),
+            WorkClass::Upload if !self.is_bulk && self.prefers_serial_thread => {
+                ConnectionClass::Serial
+            }
+            WorkClass::Upload if !self.is_bulk => ConnectionClass::Parallel(CpuClass::Read),
+            class => ConnectionClass::Parallel(class.into()),
+        }
+    }
+}
+
+/// The threads that serve a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ConnectionClass {
+    Parallel(CpuClass),
+    /// The read class, of which the acceptor uses only `Executors::get_serial_handle`.
+    Serial,
+}
+
+impl From<ConnectionClass> for CpuClass {
+    fn from(class: ConnectionClass) -> Self {
+        match class {
+            ConnectionClass::Parallel(class) => class,
+            ConnectionClass::Serial => Self::Read,
         }
     }
 }
@@ -120,12 +143,18 @@ impl Stream {
 
     /// A smaller window takes effect once the peer has used the credit that it already has.
     pub fn set_receive_window(&mut self, window: u32) {
-        (self.connection.state.lock()).set_receive_window(self.id, window);
+        self.connection
+            .state
+            .lock()
+            .set_receive_window(self.id, window);
     }
 
     /// Restarts the timeout.
     pub fn set_silence_timeout(&mut self, timeout: Duration) {
-        (self.connection.state.lock()).set_silence_timeout(self.id, timeout, Instant::now());
+        self.connection
+            .state
+            .lock()
+            .set_silence_timeout(self.id, timeout, Instant::now());
     }
 
     /// Waits for credit and sends one message. If the future is dropped between two chunks of a
@@ -192,9 +221,10 @@ impl Stream {
             .wait_for_turn(self.class, payload.len())
             .await;
         let permit = self.acquire_write_permit().await?;
-        (self.connection).write_chunk(permit, self.class, payload, |state| {
-            state.stage_chunk_header(self.id, chunk)
-        })
+        self.connection
+            .write_chunk(permit, self.class, payload, |state| {
+                state.stage_chunk_header(self.id, chunk)
+            })
     }
 
     async fn acquire_write_permit(&self) -> Result<OwnedSemaphorePermit, TransportError> {
@@ -255,13 +285,19 @@ impl Stream {
 
     /// Fails the stream at both ends with `AbortReason::Application(code)`. Needs no credit.
     pub fn abort_stream(&mut self, code: u32) {
-        (self.connection.state.lock()).abort_stream(self.id, AbortReason::Application(code));
+        self.connection
+            .state
+            .lock()
+            .abort_stream(self.id, AbortReason::Application(code));
     }
 }
 
 impl Drop for Stream {
     fn drop(&mut self) {
-        (self.connection.state.lock()).remove_stream(self.id, Instant::now());
+        self.connection
+            .state
+            .lock()
+            .remove_stream(self.id, Instant::now());
     }
 }
 

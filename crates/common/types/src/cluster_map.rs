@@ -205,7 +205,9 @@ pub struct DeltaMismatch {
 impl MapDelta {
     /// Returns `None` if the delta leaves the membership unchanged.
     pub fn get_feature_level(&self) -> Option<FeatureLevel> {
-        self.membership.as_ref().map(|it| it.feature_level)
+        self.membership
+            .as_ref()
+            .map(|membership| membership.feature_level)
     }
 }
 
@@ -259,7 +261,11 @@ impl ClusterMap {
         let other_slots = Slot::ALL.into_iter().filter(|&other| other != slot);
         other_slots
             .flat_map(|other| self.list_sources(group, other))
-            .find(|id| (self.nodes.get(id)).is_some_and(|node| node.registration.host == host))
+            .find(|id| {
+                self.nodes
+                    .get(id)
+                    .is_some_and(|node| node.registration.host == host)
+            })
     }
 
     pub fn list_operator_nodes(
@@ -307,7 +313,10 @@ impl ClusterMap {
     /// Applies `delta`. On an error the map is unchanged.
     pub fn apply_delta(&mut self, delta: MapDelta) -> Result<(), DeltaMismatch> {
         let group_count = self.groups.len();
-        let appended_indexes = (delta.groups.iter().map(|(id, _)| usize::from(id.0)))
+        let appended_indexes = delta
+            .groups
+            .iter()
+            .map(|(id, _)| usize::from(id.0))
             .filter(|&index| index >= group_count);
         let is_contiguous = appended_indexes
             .zip(group_count..)
@@ -439,7 +448,9 @@ mod tests {
         newer.membership.revocations.insert(revocation);
         let mut bytes = tagged::encode_value(&ClusterMap::default().compute_delta(&newer));
         let known = tagged::encode_value(&revocation);
-        let offset = bytes.windows(known.len()).position(|it| it == known);
+        let offset = bytes
+            .windows(known.len())
+            .position(|window| window == known);
         bytes[offset.unwrap() + 1] = 23;
         let error = tagged::decode_value::<MapDelta>(&bytes).unwrap_err();
         assert!(

@@ -18,18 +18,20 @@ impl FeatureLevel {
     pub const HEALTH_REPORTS: Self = Self(2);
     /// The level of release 0.3: repair in batches and by stripe ranges, and its other additions.
     pub const BATCHED_REPAIR: Self = Self(3);
-    /// The level of release 0.4: stricter checks of logged commands (docs/protocol.md).
+    /// The level of release 0.4: stricter checks of logged commands (docs/reference/protocol.md).
     pub const STRICT_ORDERING: Self = Self(4);
-    /// The level of release 0.5 (docs/protocol.md).
+    /// The level of release 0.5 (docs/reference/protocol.md).
     pub const STRICT_RECOVERY: Self = Self(5);
-    /// The level of release 0.6 (docs/protocol.md).
+    /// The level of release 0.6 (docs/reference/protocol.md).
     pub const STRICT_RESTORE: Self = Self(6);
-    /// The level of release 0.7 (docs/protocol.md).
+    /// The level of release 0.7 (docs/reference/protocol.md).
     pub const TICKETS_AND_LEASES: Self = Self(7);
-    /// The level of release 0.8 (docs/protocol.md).
+    /// The level of release 0.8 (docs/reference/protocol.md).
     pub const VERSIONS_AND_NODE_MAPS: Self = Self(8);
-    /// The level of release 0.9 (docs/protocol.md).
+    /// The level of release 0.9 (docs/reference/protocol.md).
     pub const LIFECYCLE_AND_ERASURE: Self = Self(9);
+    /// The level of release 0.10 (docs/reference/protocol.md).
+    pub const GUARDED_ERASURE: Self = Self(10);
 }
 
 impl Default for FeatureLevel {
@@ -58,7 +60,7 @@ impl FeatureRange {
     /// The levels whose state files, logs, backups and archives this release opens and replays.
     pub const READABLE: Self = Self {
         min: FeatureLevel::INITIAL,
-        max: FeatureLevel::LIFECYCLE_AND_ERASURE,
+        max: FeatureLevel::GUARDED_ERASURE,
     };
     /// The levels at which this release serves requests. Only code that reads stored data needs to
     /// know a lower one.
@@ -113,14 +115,14 @@ const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// What one process runs.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
-pub struct Software {
+pub struct SoftwareVersion {
     #[n(0)]
     pub release: String,
     #[n(1)]
     pub feature_levels: FeatureRange,
 }
 
-impl Software {
+impl SoftwareVersion {
     pub fn get_own() -> Self {
         Self {
             release: RELEASE.to_owned(),
@@ -135,7 +137,7 @@ impl Software {
     }
 }
 
-impl fmt::Display for Software {
+impl fmt::Display for SoftwareVersion {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let release = self.release.escape_debug();
         write!(formatter, "release {release} with {}", self.feature_levels)

@@ -74,14 +74,17 @@ impl Geometry {
     }
 
     fn from_counts([full, stripes, last, record]: [usize; 4]) -> Result<Self, InvalidGeometry> {
-        let check_range = |field, value: usize, min, max| match (min..=max).contains(&value) {
-            true => Ok(value as u16),
-            false => Err(InvalidGeometry {
-                field,
-                value,
-                min,
-                max,
-            }),
+        let check_range = |field, value: usize, min, max| {
+            if (min..=max).contains(&value) {
+                Ok(value as u16)
+            } else {
+                Err(InvalidGeometry {
+                    field,
+                    value,
+                    min,
+                    max,
+                })
+            }
         };
         let check_columns = |field, value, max| check_range(field, value, MIN_COLUMN_COUNT, max);
         Ok(Self {

@@ -52,7 +52,10 @@ pub struct ChangedKeys {
 impl ChangedKeys {
     /// `delta` turns `older` into `newer`.
     pub fn from_delta(delta: &MapDelta, older: &ClusterMap, newer: &ClusterMap) -> Self {
-        let groups: BTreeSet<_> = (delta.groups.iter().map(|&(group, _)| group))
+        let groups: BTreeSet<_> = delta
+            .groups
+            .iter()
+            .map(|&(group, _)| group)
             .chain(delta.previous_owners.iter().map(|&((group, _), _)| group))
             .collect();
         let mut groups_by_source = BTreeMap::<_, Vec<_>>::new();
@@ -78,7 +81,11 @@ impl ChangedKeys {
         Self {
             base: delta.base,
             has_membership: delta.membership.is_some(),
-            nodes: (delta.nodes.iter().map(|(id, _)| (*id, is_visible(id)))).collect(),
+            nodes: delta
+                .nodes
+                .iter()
+                .map(|(id, _)| (*id, is_visible(id)))
+                .collect(),
             groups: groups.into_iter().collect(),
             groups_by_source,
         }
@@ -115,20 +122,28 @@ impl NodeMapFilter {
                 .any(|assignment| assignment.owner == node);
             is_owner.then_some(group)
         });
-        let unreleased = (map.previous_owners.iter())
+        let unreleased = map
+            .previous_owners
+            .iter()
             .filter_map(|(&(group, _), owners)| owners.contains(&node).then_some(group));
         self.groups.extend(owned.chain(unreleased));
-        let groups = (map.list_groups()).filter(|&(group, _)| self.groups.contains_group(group));
-        let previous_owners = (map.previous_owners.iter())
+        let groups = map
+            .list_groups()
+            .filter(|&(group, _)| self.groups.contains_group(group));
+        let previous_owners = map
+            .previous_owners
+            .iter()
             .filter(|((group, _), _)| self.groups.contains_group(*group));
         let records = map.nodes.iter();
         ClusterMap {
             version: map.version,
             membership: map.membership.clone(),
-            nodes: (records.map(|(&id, record)| (id, Arc::new(self.filter_record(id, record)))))
+            nodes: records
+                .map(|(&id, record)| (id, Arc::new(self.filter_record(id, record))))
                 .collect(),
             groups: Vec::new(),
-            previous_owners: (previous_owners.map(|(key, owners)| (*key, owners.clone())))
+            previous_owners: previous_owners
+                .map(|(key, owners)| (*key, owners.clone()))
                 .collect(),
             node_groups: Some(groups.map(|(group, owners)| (group, *owners)).collect()),
         }
@@ -152,20 +167,25 @@ impl NodeMapFilter {
                     .filter_map(|&(id, is_visible)| (is_visible || id == self.node).then_some(id)),
             );
             let source_groups = change.groups_by_source.get(&self.node);
-            (self.groups).extend(source_groups.into_iter().flatten().copied());
+            self.groups
+                .extend(source_groups.into_iter().flatten().copied());
             let changed_groups = change.groups.iter().copied();
             groups.extend(changed_groups.filter(|&group| self.groups.contains_group(group)));
         }
         let get_record = |id| Some(self.filter_record(id, map.nodes.get(&id)?));
-        let keys = (groups.iter()).flat_map(|&group| Slot::ALL.map(|slot| (group, slot)));
+        let keys = groups
+            .iter()
+            .flat_map(|&group| Slot::ALL.map(|slot| (group, slot)));
         MapDelta {
             base: base.unwrap_or(map.version),
             version: map.version,
             membership: has_membership.then(|| map.membership.clone()),
             nodes: nodes.into_iter().map(|id| (id, get_record(id))).collect(),
-            previous_owners: (keys.map(|key| (key, map.previous_owners.get(&key).cloned())))
+            previous_owners: keys
+                .map(|key| (key, map.previous_owners.get(&key).cloned()))
                 .collect(),
-            groups: (groups.iter())
+            groups: groups
+                .iter()
                 .filter_map(|&group| Some((group, *map.get_assignments(group)?)))
                 .collect(),
         }

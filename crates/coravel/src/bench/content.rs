@@ -92,7 +92,10 @@ mod tests {
         let content: Vec<u8> = generator.generate_chunks(7).flatten().collect();
         let is_accepted = |object_index, content: &[u8]| {
             let mut verifier = generator.create_verifier(object_index);
-            content.chunks(100_000).all(|it| verifier.match_bytes(it)) && verifier.match_end()
+            content
+                .chunks(100_000)
+                .all(|chunk| verifier.match_bytes(chunk))
+                && verifier.match_end()
         };
         assert!(is_accepted(7, &content));
         assert!(!is_accepted(8, &content));

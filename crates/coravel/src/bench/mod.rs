@@ -238,7 +238,10 @@ impl RebuildBenchmark {
             .cluster
             .wait_for_status("the rebuild", REBUILD_TIMEOUT, |status| {
                 reported_rates.push((Instant::now(), status.repair.bytes_per_second));
-                (status.operators.iter()).any(|it| it.name == new_name && !it.rebuilding)
+                status
+                    .operators
+                    .iter()
+                    .any(|operator| operator.name == new_name && !operator.rebuilding)
             });
         waiting.await?;
         Ok(start..Instant::now())
@@ -247,7 +250,10 @@ impl RebuildBenchmark {
     /// Returns the number of objects that were acknowledged before `rebuild_start`.
     fn record_writes(&mut self, requests: &[RequestSample], rebuild_start: Instant) -> u64 {
         let mut earlier_count = self.stored_indexes.len() as u64;
-        for write in requests.iter().filter(|it| it.kind == RequestKind::Write) {
+        for write in requests
+            .iter()
+            .filter(|request| request.kind == RequestKind::Write)
+        {
             if let Ok(latency) = Duration::try_from_secs_f64(write.latency_ms / 1e3) {
                 self.stored_indexes.push(write.object_index);
                 earlier_count += u64::from(write.scheduled_at + latency < rebuild_start);
@@ -270,14 +276,15 @@ impl RebuildBenchmark {
         print_line(format_args!(
             "Verifying {object_count} objects with two other operators stopped"
         ))?;
-        (self
-            .workload
-            .run_closed_loop(RequestKind::Read, self.stored_indexes.iter().copied()))
-        .await
+        self.workload
+            .run_closed_loop(RequestKind::Read, self.stored_indexes.iter().copied())
+            .await
     }
 
     fn get_cpu_seconds(&self) -> f64 {
-        (self.cluster.list_usage().iter())
+        self.cluster
+            .list_usage()
+            .iter()
             .map(|(_, usage)| usage.cpu_seconds)
             .sum()
     }

@@ -39,18 +39,24 @@ pub struct Summary {
 
 impl RoundMeasurement {
     fn list_read_latencies(&self, interval: Range<Instant>) -> impl Iterator<Item = f64> {
-        (self.requests.iter())
-            .filter(move |it| it.kind == RequestKind::Read && interval.contains(&it.scheduled_at))
+        self.requests
+            .iter()
+            .filter(move |request| {
+                request.kind == RequestKind::Read && interval.contains(&request.scheduled_at)
+            })
             .map(|request| request.latency_ms)
     }
 }
 
 pub fn summarize_rounds(rounds: &[RoundMeasurement], error_count: u64) -> Summary {
-    let mut latencies: Vec<f64> = (rounds.iter())
+    let mut latencies: Vec<f64> = rounds
+        .iter()
         .flat_map(|round| round.list_read_latencies(round.loss_time..round.rebuild_interval.end))
         .collect();
     let restored_bytes: u64 = rounds.iter().map(|round| round.restored_bytes).sum();
-    let durations = (rounds.iter()).map(|it| it.rebuild_interval.end - it.rebuild_interval.start);
+    let durations = rounds
+        .iter()
+        .map(|round| round.rebuild_interval.end - round.rebuild_interval.start);
     let rebuild_seconds = durations.sum::<Duration>().as_secs_f64();
     let cpu_seconds: f64 = rounds.iter().map(|round| round.cpu_seconds).sum();
     Summary {
@@ -62,7 +68,7 @@ pub fn summarize_rounds(rounds: &[RoundMeasurement], error_count: u64) -> Summar
         cpu_seconds_per_restored_gb: cpu_seconds * 1e9 / restored_bytes as f64,
         peak_node_rss_bytes: rounds
             .iter()
-            .map(|it| it.peak_node_rss_bytes)
+            .map(|round| round.peak_node_rss_bytes)
             .fold(0, u64::max),
         restored_bytes,
         rebuild_seconds,
@@ -84,7 +90,7 @@ pub fn format_timeline(rounds: &[RoundMeasurement]) -> String {
             let mut latencies: Vec<f64> = round.list_read_latencies(start..end).collect();
             let [p50, max] = [50, 100].map(|percent| {
                 compute_percentile(&mut latencies, percent)
-                    .map_or(String::new(), |it| format!("{it:.1}"))
+                    .map_or(String::new(), |latency| format!("{latency:.1}"))
             });
             let is_rebuilding =
                 start < round.rebuild_interval.end && round.rebuild_interval.start < end;

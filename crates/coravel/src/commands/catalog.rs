@@ -154,7 +154,8 @@ impl CatalogArguments {
                         accept_incarnation_loss(&administrator, incarnation, force).await?
                     }
                     (incarnation, index) => {
-                        let position = (incarnation.zip(index))
+                        let position = incarnation
+                            .zip(index)
                             .map(|(incarnation, index)| CatalogPosition { incarnation, index });
                         accept_lost_head(&administrator, position, unfenced).await?
                     }
@@ -235,12 +236,19 @@ async fn check_known_incarnation(
     incarnation: CatalogIncarnation,
 ) -> Result<()> {
     let view = administrator.open_view().await?;
-    if (view.get_endpoint().get_superseded_incarnations()).contains(&incarnation) {
+    if view
+        .get_endpoint()
+        .get_superseded_incarnations()
+        .contains(&incarnation)
+    {
         return Ok(());
     }
     let advice = format!("`coravel catalog accept-loss {incarnation}`");
     let problems = administrator.get_status().await?.processes.problems;
-    if !problems.iter().any(|it| it.description.contains(&advice)) {
+    if !problems
+        .iter()
+        .any(|problem| problem.description.contains(&advice))
+    {
         bail!(
             "{incarnation} is no earlier incarnation of this catalog, and `coravel status` reports \
              no lost commits of it. Pass --force if only an archive has it"

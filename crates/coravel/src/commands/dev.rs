@@ -174,7 +174,7 @@ fn format_cluster(cluster: &DevCluster) -> String {
     let description = cluster.get_description();
     let gateways = description.list_processes(Role::Gateway);
     let endpoints: Vec<_> = gateways
-        .filter_map(|it| it.s3_endpoint.as_deref())
+        .filter_map(|gateway| gateway.s3_endpoint.as_deref())
         .collect();
     format!(
         "The cluster accepts writes.\n  \

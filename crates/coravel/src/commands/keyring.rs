@@ -80,7 +80,9 @@ impl BackupPolicy {
             .canonicalize()
             .or_else(|_| std::path::absolute(backup_path).map(|file| file.with_file_name("")))?;
         ensure!(location != path, "{option} {label} is the keyring itself");
-        let is_dev_cluster = path.ancestors().any(|it| DevCluster::open(it).is_ok());
+        let is_dev_cluster = path
+            .ancestors()
+            .any(|ancestor| DevCluster::open(ancestor).is_ok());
         if !self.allow_local_copy
             && !is_dev_cluster
             && let Some(defect) = find_backup_defect(&path, &location)

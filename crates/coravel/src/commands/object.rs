@@ -1,13 +1,14 @@
 //! `coravel object`.
 
-use super::erasure::EraseArguments;
+use super::erasure::{EraseArguments, confirm_locks};
 use super::gateway::GatewayArguments;
 use super::object_restore::RestoreArguments;
-use super::sealed_names::OpenNamesArguments;
+use super::sealed_names::{OpenNamesArguments, reject_sealed_key};
 use crate::terminal::print_line;
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use coravel_client::{ObjectName, VersionName};
+use coravel_client::{ClientError, ObjectName, VersionName};
+use coravel_protocol::command::Refusal;
 
 #[derive(Subcommand)]
 pub enum ObjectCommand {
@@ -19,6 +20,8 @@ pub enum ObjectCommand {
     Restore(RestoreArguments),
     /// Erase every version and upload of some keys, and collect the nodes' receipt
     Erase(EraseArguments),
+    /// State that the locks which a catalog restore has lost are set again, so that deletions resume
+    ConfirmLocks(GatewayArguments),
     /// Print this hospital's lines of the Trust's list of unrecoverable objects, with plain keys
     OpenNames(OpenNamesArguments),
 }
@@ -38,14 +41,14 @@ pub struct ObjectArguments {
 }
 
 pub(super) fn parse_object_url(url: &str) -> Result<ObjectName, &'static str> {
-    (url.strip_prefix("s3://")
-        .and_then(|path| path.split_once('/')))
-    .filter(|(bucket, key)| !bucket.is_empty() && !key.is_empty())
-    .map(|(bucket, key)| ObjectName {
-        bucket: bucket.into(),
-        key: key.into(),
-    })
-    .ok_or("expected s3://BUCKET/KEY")
+    url.strip_prefix("s3://")
+        .and_then(|path| path.split_once('/'))
+        .filter(|(bucket, key)| !bucket.is_empty() && !key.is_empty())
+        .map(|(bucket, key)| ObjectName {
+            bucket: bucket.into(),
+            key: key.into(),
+        })
+        .ok_or("expected s3://BUCKET/KEY")
 }
 
 impl ObjectCommand {
@@ -55,16 +58,22 @@ impl ObjectCommand {
             Self::Verify(arguments) => (arguments, true),
             Self::OpenNames(arguments) => return arguments.run_command().await,
             Self::Restore(arguments) => return arguments.run_command().await,
+            Self::ConfirmLocks(gateway) => return confirm_locks(&gateway).await,
             Self::Erase(arguments) => return arguments.run_command().await,
         };
         let (context, config) = arguments.gateway.create_context()?;
         let client = coravel_s3::start_client(&context, &config).await?;
-        let report = client
+        let result = client
             .examine_version(&arguments.name, arguments.version_id, compares_bytes)
-            .await?;
-        match arguments.json {
-            true => print_line(serde_json::to_string_pretty(&report)?)?,
-            false => print_line(&report)?,
+            .await;
+        if let Err(ClientError::Refused(Refusal::NoSuchKey | Refusal::NoSuchVersion)) = result {
+            reject_sealed_key(&client, &arguments.name).await?;
+        }
+        let report = result?;
+        if arguments.json {
+            print_line(serde_json::to_string_pretty(&report)?)?
+        } else {
+            print_line(&report)?
         }
         ensure!(
             !compares_bytes || report.is_intact(),

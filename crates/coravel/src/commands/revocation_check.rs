@@ -23,7 +23,10 @@ pub async fn revoke_with_check(
         _ => BTreeSet::from([revocation]),
     };
     run_check(administrator, &revocations, None).await?;
-    let signed = (administrator.open_trust()?.get_root()).sign_revocation(revocation)?;
+    let signed = administrator
+        .open_trust()?
+        .get_root()
+        .sign_revocation(revocation)?;
     run_check(administrator, &revocations, Some(signed)).await
 }
 

@@ -64,7 +64,8 @@ impl RevokeArguments {
                 Revocation::Identity(Identity::Gateway(GatewayId { hospital, index }))
             }
             RevokedKind::Catalog => {
-                let host = (name.parse())
+                let host = name
+                    .parse()
                     .with_context(|| format!("expected a host number, got {name:?}"))?;
                 Revocation::Identity(Identity::Catalog(CatalogHostId(host)))
             }
@@ -78,7 +79,10 @@ impl RevokeArguments {
         } else {
             revoke_with_check(&administrator, revocation).await?;
         }
-        let signed = (administrator.open_trust()?.get_root()).sign_revocation(revocation)?;
+        let signed = administrator
+            .open_trust()?
+            .get_root()
+            .sign_revocation(revocation)?;
         deliver_revocation(&nodes, signed).await;
         Ok(print_line(format_args!("Revoked {name}."))?)
     }
@@ -89,7 +93,9 @@ async fn deliver_revocation(client: &NodeClient, signed: SignedRevocation) {
     let (map, revocation) = (client.get_view().get_map(), signed.revocation);
     let request = &NodeRequest::Revoke(Box::new(signed));
     let is_revoked = |identity| map.is_revoked(identity) || revocation.covers_identity(identity);
-    let targets = (map.nodes.keys())
+    let targets = map
+        .nodes
+        .keys()
         .filter(|&&node| !is_revoked(Identity::Node(node)))
         .filter_map(|&node| Some((node, map.get_grant(node.operator)?.slot)));
     let deliver = |(node, slot)| async move {
@@ -103,7 +109,9 @@ async fn deliver_revocation(client: &NodeClient, signed: SignedRevocation) {
             "warning: node {node} learns of the revocation only from the catalog: {reason:?}"
         ));
     };
-    (stream::iter(targets).for_each_concurrent(MAX_CONCURRENT_DELIVERY_COUNT, deliver)).await;
+    stream::iter(targets)
+        .for_each_concurrent(MAX_CONCURRENT_DELIVERY_COUNT, deliver)
+        .await;
 }
 
 fn resolve_key(text: &str) -> Result<PublicKey> {

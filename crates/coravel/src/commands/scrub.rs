@@ -61,8 +61,9 @@ impl ScrubCommand {
 
         let (mut summaries, mut failed_nodes) = (BTreeMap::new(), BTreeSet::new());
         for _ in 0..MAX_PASS_COUNT {
-            let scrubs =
-                (targets.iter()).map(|&(node, slot)| scrub_node(&client, node, slot, wait));
+            let scrubs = targets
+                .iter()
+                .map(|&(node, slot)| scrub_node(&client, node, slot, wait));
             let results = join_all(scrubs).await;
             for ((node, _), result) in targets.drain(..).zip(results) {
                 match result {
@@ -84,12 +85,13 @@ impl ScrubCommand {
             }
         }
         let summaries = Vec::from_iter(summaries.into_values());
-        match wait {
-            true => report_summaries(&summaries)?,
-            false => print_line(format_args!(
+        if wait {
+            report_summaries(&summaries)?
+        } else {
+            print_line(format_args!(
                 "Started a scrub on {} nodes.",
                 summaries.len()
-            ))?,
+            ))?
         }
         let failure_count = failed_disk_count + failed_nodes.len();
         ensure!(
@@ -145,11 +147,13 @@ async fn scrub_node(
             .await?;
         receive_reply::<()>(&mut stream).await.map(|()| stream)
     };
-    let mut stream = (tokio::time::timeout(START_TIMEOUT, start_scrub).await)
+    let mut stream = tokio::time::timeout(START_TIMEOUT, start_scrub)
+        .await
         .with_context(|| format!("no reply within {START_TIMEOUT:?}"))??;
-    match wait {
-        true => Ok(stream.receive_message().await?),
-        false => Ok(ScrubSummary::default()),
+    if wait {
+        Ok(stream.receive_message().await?)
+    } else {
+        Ok(ScrubSummary::default())
     }
 }
 

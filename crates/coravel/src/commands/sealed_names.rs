@@ -2,9 +2,9 @@
 
 use super::gateway::GatewayArguments;
 use crate::terminal::print_line;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::Args;
-use coravel_client::Client;
+use coravel_client::{Client, ObjectName};
 use coravel_protocol::status::AffectedObject;
 use coravel_types::Identity;
 use serde::{Deserialize, Serialize};
@@ -62,6 +62,15 @@ async fn open_key(client: &Client, object: &mut AffectedObject) -> Result<()> {
     if object.is_key_sealed {
         object.key = client.open_sealed_key(&object.bucket, &object.key).await?;
         object.is_key_sealed = false;
+    }
+    Ok(())
+}
+
+/// Fails with the plain key if `name.key` is a sealed key of its bucket, as in the Trust's reports.
+pub(super) async fn reject_sealed_key(client: &Client, name: &ObjectName) -> Result<()> {
+    if let Ok(key) = client.open_sealed_key(&name.bucket, &name.key).await {
+        let url = format!("s3://{}/{key}", name.bucket);
+        bail!("KEY is the sealed form of {url:?}: use that name in commands and S3 requests");
     }
     Ok(())
 }

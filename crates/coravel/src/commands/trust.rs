@@ -5,6 +5,7 @@ use crate::terminal::print_line;
 use anyhow::{Error, Result};
 use clap::Subcommand;
 use coravel_admin::{CatalogAddresses, choose_group_count, initialize_trust};
+use coravel_pki::ClusterPurpose;
 use coravel_protocol::command::AdminCommand;
 use std::path::PathBuf;
 
@@ -46,7 +47,7 @@ impl TrustCommand {
         match self {
             Self::Init { dir, catalogs } => {
                 let addresses = CatalogAddresses::from_list(catalogs).map_err(Error::msg)?;
-                let path = initialize_trust(&dir, addresses)?;
+                let path = initialize_trust(&dir, addresses, ClusterPurpose::Production)?;
                 print_line(format_args!("Created the root key and {}.", path.display()))?;
             }
             Self::PlaceGroups {

@@ -35,7 +35,10 @@ impl UpgradeCommand {
             return raise_to_served_level(&admin, old_level).await;
         }
         let min_level = FeatureRange::SERVED.max;
-        match (catalog.run_command(Command::FinalizeUpgrade { min_level })).await {
+        match catalog
+            .run_command(Command::FinalizeUpgrade { min_level })
+            .await
+        {
             Err(CatalogError::Refused(refusal @ Refusal::OutdatedProcesses { .. })) => bail!(
                 "{refusal}\nUpgrade and start them. If one is gone for good, use `coravel revoke` \
                  for a node or gateway, and `coravel catalog replace-host` for a replica."
@@ -46,9 +49,10 @@ impl UpgradeCommand {
             .run_query(GetProcess::FROM_THIS_RELEASE)
             .await?
             .feature_level;
-        Ok(print_line(match level == old_level {
-            true => format!("Feature level {level} is already on."),
-            false => format!("Raised the feature level from {old_level} to {level}."),
+        Ok(print_line(if level == old_level {
+            format!("Feature level {level} is already on.")
+        } else {
+            format!("Raised the feature level from {old_level} to {level}.")
         })?)
     }
 }

@@ -100,10 +100,10 @@ async fn rebuild_under_reads(
         "4. Sign its slot over to {NEW_OPERATOR} and rebuild privately"
     ))?;
     let start = Instant::now();
-    (cluster
+    cluster
         .get_administrator()
-        .replace_operator(LOST_OPERATOR, NEW_OPERATOR))
-    .await?;
+        .replace_operator(LOST_OPERATOR, NEW_OPERATOR)
+        .await?;
     let status = cluster.wait_for_redundancy(STEP_TIMEOUT).await?;
     print_line(format_args!(
         "   {} projections restored in {:.2} s through masked helper chains; no node decoded a file",

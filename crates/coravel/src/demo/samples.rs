@@ -70,7 +70,9 @@ pub fn find_files(directory: &Path) -> Result<Vec<SampleFile>> {
 
 impl SampleFile {
     async fn read_content(&self) -> Result<Vec<u8>> {
-        (tokio::fs::read(&self.path).await).with_context(|| format!("cannot read {:?}", self.path))
+        tokio::fs::read(&self.path)
+            .await
+            .with_context(|| format!("cannot read {:?}", self.path))
     }
 
     async fn upload_content(&self, client: &S3Client) -> Result<()> {
@@ -84,8 +86,10 @@ impl SampleFile {
 
     /// Downloads the object and compares it with the file.
     pub async fn verify_content(&self, client: &S3Client) -> Result<()> {
-        let actual =
-            (client.get_object(&self.key).await).with_context(|| format!("GET {:?}", self.key))?;
+        let actual = client
+            .get_object(&self.key)
+            .await
+            .with_context(|| format!("GET {:?}", self.key))?;
         let is_equal = actual == self.read_content().await?;
         ensure!(is_equal, "GET {:?} differs from {:?}", self.key, self.path);
         Ok(())

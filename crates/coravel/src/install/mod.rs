@@ -127,7 +127,9 @@ impl Installer {
         mut table: Table,
         overrides: &[ConfigOverride],
     ) -> ConfigFile {
-        overrides.iter().for_each(|it| it.set_key(&mut table));
+        overrides
+            .iter()
+            .for_each(|setting| setting.set_key(&mut table));
         let path = self.get_config_path(name);
         ConfigFile { path, table }
     }
@@ -171,7 +173,9 @@ impl Installer {
 
 /// Returns `path` as the value of a configuration key.
 pub fn format_path(path: &Path) -> Result<String> {
-    let text = path.to_str().filter(|it| !it.contains(char::is_control));
+    let text = path
+        .to_str()
+        .filter(|text| !text.contains(char::is_control));
     let text = text.with_context(|| format!("{path:?}: expected a path of printable UTF-8"))?;
     Ok(text.to_owned())
 }

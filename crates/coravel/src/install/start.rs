@@ -21,7 +21,10 @@ const HIDDEN_DIRECTORIES: [&str; 5] = ["/home", "/root", "/run/user", "/tmp", "/
 
 impl Installer {
     pub(super) async fn enable_units(&self, services: &[Service]) -> Result<()> {
-        for service in services.iter().filter(|it| !it.extra_paths.is_empty()) {
+        for service in services
+            .iter()
+            .filter(|service| !service.extra_paths.is_empty())
+        {
             let directory = PathBuf::from(format!("/etc/systemd/system/{}.d", service.get_unit()));
             self.create_public_directory(&directory)?;
             let path = directory.join("paths.conf");
@@ -140,7 +143,10 @@ impl Installer {
 /// systemd would fail the unit with "Failed to set up mount namespacing".
 pub(super) fn check_visible_paths(service: &Service) -> Result<()> {
     for path in &service.extra_paths {
-        if let Some(directory) = HIDDEN_DIRECTORIES.iter().find(|it| path.starts_with(it)) {
+        if let Some(directory) = HIDDEN_DIRECTORIES
+            .iter()
+            .find(|prefix| path.starts_with(prefix))
+        {
             bail!(
                 "{} cannot use {}, because its unit hides {directory}. Move it to /etc/coravel or \
                  /srv, remove /etc/coravel/{}.toml and repeat the command",

@@ -39,7 +39,7 @@ impl Deployment {
     fn write_config(&self, name: &str, section: &str) {
         let addresses = self.catalog_addresses.iter().enumerate();
         let addresses: String = addresses
-            .map(|(host, it)| format!("{host} = '{it}'\n"))
+            .map(|(host, address)| format!("{host} = '{address}'\n"))
             .collect();
         let config = format!(
             "credentials_dir = '{name}-keys'\n\

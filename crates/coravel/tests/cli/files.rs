@@ -169,9 +169,9 @@ fn gateway_needs_a_keyring_backup_and_never_appends_to_the_keyring() {
 #[test]
 fn keyring_copy_on_its_own_file_system_or_a_tmpfs_is_no_backup() {
     let workspace = Workspace::new();
-    let [volatile, durable] =
-        ["/dev/shm", env!("CARGO_TARGET_TMPDIR")].map(|it| tempfile::tempdir_in(it).unwrap());
-    let [volatile, durable] = [&volatile, &durable].map(|it| it.path().display());
+    let [volatile, durable] = ["/dev/shm", env!("CARGO_TARGET_TMPDIR")]
+        .map(|parent| tempfile::tempdir_in(parent).unwrap());
+    let [volatile, durable] = [&volatile, &durable].map(|directory| directory.path().display());
     let back_up =
         |file: &str, output: &str| format!("keyring backup --file {file} --output {output}");
     let (first, second) = (format!("{volatile}/first"), format!("{durable}/second"));

@@ -31,8 +31,10 @@ fn revocation_that_ends_service_or_names_nobody_needs_force() {
         wait_until("the voters", || {
             let status = workspace.get_status(ADMIN_CONFIG);
             let replicas = status["catalog"]["replicas"].as_array().unwrap().iter();
-            let voters: Vec<_> = replicas.filter(|it| it["is_voter"] == true).collect();
-            voters.len() == voter_count && voters.iter().all(|it| it["is_up"] == true)
+            let voters: Vec<_> = replicas
+                .filter(|replica| replica["is_voter"] == true)
+                .collect();
+            voters.len() == voter_count && voters.iter().all(|replica| replica["is_up"] == true)
         })
     };
     wait_for_voters(5);

@@ -98,10 +98,10 @@ impl Deployment {
 
     fn get_address(&self, machine: &str) -> String {
         let mut machines = self.machines.borrow_mut();
-        if !machines.iter().any(|it| it == machine) {
+        if !machines.iter().any(|name| name == machine) {
             machines.push(machine.to_owned());
         }
-        let index = machines.iter().position(|it| it == machine).unwrap();
+        let index = machines.iter().position(|name| name == machine).unwrap();
         format!("{}.{}", self.network, index + 1)
     }
 
@@ -171,7 +171,7 @@ impl Deployment {
         wait_until("the nodes", || {
             let status = self.workspace.get_status(ADMIN_CONFIG);
             let nodes = status["nodes"].as_array().unwrap().iter();
-            nodes.filter(|it| !it["disk_health"].is_null()).count() == expected_count
+            nodes.filter(|node| !node["disk_health"].is_null()).count() == expected_count
         });
     }
 
@@ -205,8 +205,8 @@ impl Deployment {
             // The threads of a dying process still hold its sockets.
             wait_until("the exit", || {
                 let status = fs::read_to_string(format!("/proc/{pid}/status"));
-                status.map_or(true, |it| {
-                    it.contains("State:\tZ") && it.contains("Threads:\t1\n")
+                status.map_or(true, |status| {
+                    status.contains("State:\tZ") && status.contains("Threads:\t1\n")
                 })
             });
         }

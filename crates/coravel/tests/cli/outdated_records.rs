@@ -44,8 +44,10 @@ fn key_revocation_counts_a_host_that_the_command_cannot_reach() {
         wait_until("the voters", || {
             let status = workspace.get_status(ADMIN_CONFIG);
             let replicas = status["catalog"]["replicas"].as_array().unwrap().iter();
-            let voters: Vec<_> = replicas.filter(|it| it["is_voter"] == true).collect();
-            voters.len() == expected && voters.iter().all(|it| it["is_up"] == true)
+            let voters: Vec<_> = replicas
+                .filter(|replica| replica["is_voter"] == true)
+                .collect();
+            voters.len() == expected && voters.iter().all(|replica| replica["is_up"] == true)
         })
     };
     wait_for_voters(5);

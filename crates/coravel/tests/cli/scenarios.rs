@@ -18,7 +18,9 @@ fn assert_cleaned_up(temporary_directory: &Path) {
 fn demo_passes_and_cleans_up() {
     let workspace = Workspace::new();
     let directory = workspace.get_path("tmp");
-    let output = (workspace.build_command("demo").env("TMPDIR", &directory))
+    let output = workspace
+        .build_command("demo")
+        .env("TMPDIR", &directory)
         .output()
         .unwrap();
     assert!(output.status.success(), "{output:?}");

@@ -90,6 +90,9 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
 /// Returns the number of processes whose command line has `path` in it.
 pub fn count_processes(path: &Path) -> usize {
     let entries = fs::read_dir("/proc").unwrap().flatten();
-    let command_lines = entries.filter_map(|it| fs::read_to_string(it.path().join("cmdline")).ok());
-    (command_lines.filter(|line| line.contains(path.to_str().unwrap()))).count()
+    let command_lines =
+        entries.filter_map(|entry| fs::read_to_string(entry.path().join("cmdline")).ok());
+    command_lines
+        .filter(|line| line.contains(path.to_str().unwrap()))
+        .count()
 }

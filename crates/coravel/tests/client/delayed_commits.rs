@@ -348,7 +348,7 @@ async fn completion_is_refused_if_its_part_loses_two_projections_before_the_comm
         .filter(|process| {
             owners
                 .iter()
-                .any(|it| process.identity == Identity::Node(it.owner))
+                .any(|assignment| process.identity == Identity::Node(assignment.owner))
         })
         .map(|process| process.name.clone())
         .collect();

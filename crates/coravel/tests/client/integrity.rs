@@ -118,7 +118,7 @@ async fn wrong_key_and_data_blocks_are_bypassed_and_reported() {
     let states: Vec<_> = report.segments[0]
         .projections
         .iter()
-        .map(|it| it.state.clone())
+        .map(|projection| projection.state.clone())
         .collect();
     assert_eq!(
         states[..3],
@@ -296,7 +296,9 @@ async fn salvage_ranks_no_stalled_write_before_the_write_that_refused_it() {
     let (output, _) = salvage_cluster(&mut fixture, &[0, 1, 2, 3, 4, 5]);
     let report = fs::read_to_string(output.path().join("report.jsonl")).unwrap();
     let get_rank = |content: &[u8]| {
-        let mut lines = (report.lines()).map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let mut lines = report
+            .lines()
+            .map(|line| serde_json::from_str::<Value>(line).unwrap());
         let line = lines.find(|line| line["size"] == content.len());
         line.and_then(|line| line["rank"].as_u64())
     };
@@ -348,7 +350,10 @@ async fn wrong_block_is_bypassed_although_the_fifth_source_is_silent() {
         .unwrap();
     let names = fixture.list_nodes(&[0]);
     fixture.cluster.stop_processes(&names).unwrap();
-    let segments = object.get_segments().iter().map(|it| it.descriptor.id);
+    let segments = object
+        .get_segments()
+        .iter()
+        .map(|segment| segment.descriptor.id);
     falsify_block(&fixture, 0, segments, 1).await;
     fixture.cluster.start_processes(&names).unwrap();
     fixture.cluster.wait_until_ready(&names).await.unwrap();

@@ -41,7 +41,11 @@ async fn upload_and_overwritten_download_survive_the_release_of_three_owners() {
     }
     wait_until("the release of the drained nodes", async || {
         let map = view.get_map();
-        let mut owners = map.groups.iter().flatten().map(|it| it.owner);
+        let mut owners = map
+            .groups
+            .iter()
+            .flatten()
+            .map(|assignment| assignment.owner);
         !map.groups.is_empty()
             && map.previous_owners.is_empty()
             && owners.all(|owner| !drained_nodes.contains(&owner))

@@ -143,7 +143,9 @@ async fn prefetch_is_used_only_if_the_lookup_confirms_its_version_and_range() {
         assert!(read_range(0..size as u64).await.unwrap() == content);
         assert_eq!(fixture.get_counter("overlapped_lookups"), seed + 1);
     }
-    let deletion = (fixture.client).delete_objects(BUCKET, vec!["key".into()], Precondition::None);
+    let deletion = fixture
+        .client
+        .delete_objects(BUCKET, vec!["key".into()], Precondition::None);
     deletion.await.unwrap();
     let result = read_range(0..size as u64).await;
     assert!(matches!(

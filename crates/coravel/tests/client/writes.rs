@@ -99,7 +99,9 @@ async fn shared_stripes_are_the_content_and_their_limit_follows_the_memory() {
         })
         .await;
         let (name, metadata) = (build_name("key"), Default::default());
-        let start = (fixture.client).start_put(&name, content.len() as u64, &metadata);
+        let start = fixture
+            .client
+            .start_put(&name, content.len() as u64, &metadata);
         let (mut writer, mut stripes, mut shared_size) = (start.await.unwrap(), Vec::new(), 0);
         for chunk in content.chunks(100_001) {
             let write = writer.write_shared_chunk(chunk, |stripe| stripes.push(stripe.clone()));

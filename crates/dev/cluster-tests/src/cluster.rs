@@ -2,7 +2,7 @@
 
 use crate::disk::copy_directory;
 use crate::{
-    Network, Release, SEGMENT_SIZE, STRIPE_SIZE, WAIT_TIMEOUT, retry_until_ok, wait_until,
+    Network, ReleaseVersion, SEGMENT_SIZE, STRIPE_SIZE, WAIT_TIMEOUT, retry_until_ok, wait_until,
 };
 use anyhow::{Context, Result, ensure};
 use coravel_admin::ConfigFile;
@@ -39,7 +39,7 @@ pub struct TestOptions {
     /// `KEY=VALUE`, as for `dev up --set`. A later one overrides an earlier one.
     pub settings: Vec<String>,
     /// Creates the cluster, and runs its processes.
-    pub release: Release,
+    pub release: ReleaseVersion,
 }
 
 impl Default for TestOptions {
@@ -50,7 +50,7 @@ impl Default for TestOptions {
             gateway_count: 1,
             has_proxies: false,
             get_round_trip: |_| Duration::ZERO,
-            release: Release::Current,
+            release: ReleaseVersion::Current,
             settings: vec![
                 format!("gateway.client.stripe_data_size={STRIPE_SIZE}"),
                 format!("gateway.client.segment_size={SEGMENT_SIZE}"),
@@ -65,7 +65,7 @@ impl Default for TestOptions {
 impl TestOptions {
     pub fn with_settings(mut self, settings: &[&str]) -> Self {
         self.settings
-            .extend(settings.iter().map(|it| it.to_string()));
+            .extend(settings.iter().map(|setting| setting.to_string()));
         self
     }
 
@@ -83,7 +83,7 @@ impl TestOptions {
         }
     }
 
-    pub fn with_release(self, release: Release) -> Self {
+    pub fn with_release(self, release: ReleaseVersion) -> Self {
         Self { release, ..self }
     }
 
@@ -161,12 +161,14 @@ impl TestCluster {
 
     pub fn list_names(&self, role: Role) -> Vec<String> {
         let processes = self.get_description().list_processes(role);
-        processes.map(|it| it.name.clone()).collect()
+        processes.map(|process| process.name.clone()).collect()
     }
 
     /// Returns the names of all nodes of `operators`.
     pub fn list_operator_nodes(&self, operators: &[impl AsRef<str>]) -> Result<Vec<String>> {
-        let lists = operators.iter().map(|it| self.list_node_names(it.as_ref()));
+        let lists = operators
+            .iter()
+            .map(|operator| self.list_node_names(operator.as_ref()));
         Ok(lists.collect::<Result<Vec<_>, _>>()?.concat())
     }
 
@@ -187,7 +189,9 @@ impl TestCluster {
         let mut table = &mut file.table;
         for part in parts {
             let child = table.entry(part).or_insert(toml::Table::new().into());
-            table = (child.as_table_mut()).with_context(|| format!("{part} is not a table"))?;
+            table = child
+                .as_table_mut()
+                .with_context(|| format!("{part} is not a table"))?;
         }
         table.insert(last_part.to_owned(), value.into());
         Ok(fs::write(&file.path, file.table.to_string())?)
@@ -245,7 +249,10 @@ impl TestCluster {
         self.wait_until_ready(&names).await?;
         self.wait_for("all catalog voters", |status| {
             let replicas = &status.catalog.replicas;
-            replicas.len() == names.len() && replicas.iter().all(|it| it.is_voter && it.is_up)
+            replicas.len() == names.len()
+                && replicas
+                    .iter()
+                    .all(|replica| replica.is_voter && replica.is_up)
         })
         .await
     }
@@ -254,7 +261,7 @@ impl TestCluster {
     pub async fn find_leader(&self) -> Result<String> {
         let leader = self.wait_for("a leader", |_| true).await?.catalog.leader;
         let mut processes = self.get_description().processes.iter();
-        let process = processes.find(|it| it.identity == Identity::Catalog(leader));
+        let process = processes.find(|process| process.identity == Identity::Catalog(leader));
         Ok(process.context("the leader has no process")?.name.clone())
     }
 
@@ -289,13 +296,14 @@ impl TestCluster {
 
     /// Runs `coravel ARGUMENTS`. Returns its standard output, or an error with all its output.
     pub async fn run_command(&self, arguments: &[&str]) -> Result<String> {
-        let mut command = Command::new(Release::Current.find_binary()?);
+        let mut command = Command::new(ReleaseVersion::Current.find_binary()?);
         command.args(arguments).kill_on_drop(true);
         command.env("CORAVEL_ADMIN_CONFIG", &self.get_description().admin_config);
-        let output = (timeout(WAIT_TIMEOUT, command.output()).await)
+        let output = timeout(WAIT_TIMEOUT, command.output())
+            .await
             .with_context(|| format!("coravel {arguments:?} ran for {WAIT_TIMEOUT:?}"))??;
         let [stdout, stderr] =
-            [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+            [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
         ensure!(
             output.status.success(),
             "coravel {arguments:?}: {}: {stdout}{stderr}",
@@ -333,7 +341,10 @@ impl TestCluster {
     ) -> Result<[f64; COUNT]> {
         let text = self.scrape_metrics(name).await?;
         let mut sums = [0.0; COUNT];
-        for sample in text.lines().filter_map(|it| it.strip_prefix("coravel_")) {
+        for sample in text
+            .lines()
+            .filter_map(|line| line.strip_prefix("coravel_"))
+        {
             for (prefix, sum) in prefixes.iter().zip(&mut sums) {
                 if sample.starts_with(prefix) {
                     *sum += sample.rsplit(' ').next().unwrap_or(sample).parse::<f64>()?;

@@ -81,10 +81,10 @@ pub fn list_files(directory: &Path) -> Vec<PathBuf> {
         .sort_by_file_name()
         .into_iter()
         .flatten();
-    (entries
-        .filter(|it| it.file_type().is_file())
-        .map(|it| it.into_path()))
-    .collect()
+    entries
+        .filter(|entry| entry.file_type().is_file())
+        .map(|entry| entry.into_path())
+        .collect()
 }
 
 /// Replaces `destination` with a copy of `source`, which no process may be changing.

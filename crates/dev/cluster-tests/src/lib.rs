@@ -19,5 +19,5 @@ pub use coravel_history::{
 };
 pub use network::{BlockedTraffic, Network};
 pub use objects::Objects;
-pub use release::Release;
+pub use release::ReleaseVersion;
 pub use stall_probe::{StallProbe, is_order_refusal};

@@ -42,7 +42,7 @@ type LinkEnd = Option<String>;
 
 impl Partition {
     fn blocks_traffic(&self, sender: &LinkEnd, receiver: &LinkEnd) -> bool {
-        let is_inside = |end: &LinkEnd| end.as_ref().is_some_and(|it| self.names.contains(it));
+        let is_inside = |end: &LinkEnd| end.as_ref().is_some_and(|name| self.names.contains(name));
         let is_node_link = sender.is_none() || receiver.is_none();
         is_inside(sender) != is_inside(receiver)
             && match self.traffic {
@@ -68,14 +68,16 @@ impl Network {
     /// A node has one address for all its callers, so its proxy cannot tell them apart: an isolated
     /// process loses the catalog and its own callers, but still reaches nodes that are not isolated.
     pub fn isolate_processes(&self, names: &[impl AsRef<str>], traffic: BlockedTraffic) {
-        let names = names.iter().map(|it| it.as_ref().to_owned()).collect();
-        (self.partitions).send_modify(|partitions| partitions.push(Partition { names, traffic }));
+        let names = names.iter().map(|name| name.as_ref().to_owned()).collect();
+        self.partitions
+            .send_modify(|partitions| partitions.push(Partition { names, traffic }));
     }
 
     /// Ends the partitions that isolate any of `names`.
     pub fn heal_processes(&self, names: &[impl AsRef<str>]) {
-        let is_named = |name: &String| names.iter().any(|it| it.as_ref() == name);
-        (self.partitions).send_modify(|all| all.retain(|it| !it.names.iter().any(is_named)));
+        let is_named = |name: &String| names.iter().any(|candidate| candidate.as_ref() == name);
+        self.partitions
+            .send_modify(|all| all.retain(|partition| !partition.names.iter().any(is_named)));
     }
 
     /// Returns an address at which `caller` reaches `callee`, which listens on `target`.
@@ -99,7 +101,10 @@ impl Network {
         self.proxies.lock().spawn(async move {
             let mut connections = JoinSet::new();
             loop {
-                let (socket, _) = (listener.accept().await).expect("the proxy accepts connections");
+                let (socket, _) = listener
+                    .accept()
+                    .await
+                    .expect("the proxy accepts connections");
                 while connections.try_join_next().is_some() {}
                 connections.spawn(link.clone().serve_connection(socket));
             }
@@ -153,8 +158,10 @@ impl Link {
     }
 
     async fn wait_until_open(&self, sender: &LinkEnd, receiver: &LinkEnd) {
-        let is_open =
-            |all: &Vec<Partition>| !all.iter().any(|it| it.blocks_traffic(sender, receiver));
+        let is_open = |all: &Vec<Partition>| {
+            !all.iter()
+                .any(|partition| partition.blocks_traffic(sender, receiver))
+        };
         // An error means that the network was dropped, which also aborts this task.
         let _ = self.partitions.clone().wait_for(is_open).await;
     }
@@ -194,8 +201,9 @@ mod tests {
     async fn one_way_partition_holds_bytes_until_it_is_healed() -> io::Result<()> {
         let network = Network::default();
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-        let address =
-            (network.add_proxy(Some("a"), "b", listener.local_addr()?, Duration::ZERO)).await?;
+        let address = network
+            .add_proxy(Some("a"), "b", listener.local_addr()?, Duration::ZERO)
+            .await?;
         let mut caller = TcpStream::connect(address).await?;
         let (mut callee, _) = listener.accept().await?;
 
@@ -204,7 +212,11 @@ mod tests {
         callee.write_u8(2).await?;
         assert_eq!(caller.read_u8().await?, 2);
         drop(caller);
-        assert!((timeout(Duration::from_millis(100), callee.read_u8()).await).is_err());
+        assert!(
+            timeout(Duration::from_millis(100), callee.read_u8())
+                .await
+                .is_err()
+        );
 
         network.heal_processes(&["a"]);
         assert_eq!(callee.read_u8().await?, 1);

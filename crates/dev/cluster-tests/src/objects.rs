@@ -44,7 +44,10 @@ impl TestCluster {
     /// Reads each object once, without retries, and compares it with its expected body.
     pub async fn check_objects(&self, objects: &Objects) -> Result<()> {
         let reads = objects.iter().map(async |(key, expected)| {
-            let body = (self.s3[0].get_object(key).await).with_context(|| format!("GET {key}"))?;
+            let body = self.s3[0]
+                .get_object(key)
+                .await
+                .with_context(|| format!("GET {key}"))?;
             ensure!(body == expected, "GET {key} returned other bytes");
             Ok(())
         });
@@ -78,7 +81,9 @@ impl TestCluster {
         client.shut_down().await;
         let data_dir = &self.get_process(node)?.data_dir;
         let segments = report?.segments.into_iter();
-        (segments.map(|it| Ok(StoredProjection::new(data_dir, it.id.parse()?)))).collect()
+        segments
+            .map(|segment| Ok(StoredProjection::new(data_dir, segment.id.parse()?)))
+            .collect()
     }
 
     /// Returns a client with the identity and keyring of `gateway0`.
@@ -88,7 +93,8 @@ impl TestCluster {
         config.client.audit.segment_count = 0;
         let context = service.create_context(Role::Gateway, Executors::from_current_runtime())?;
         let client = coravel_s3::start_client(&context, &config).await?;
-        (tokio::time::timeout(crate::WAIT_TIMEOUT, client.wait_until_ready()).await)
+        tokio::time::timeout(crate::WAIT_TIMEOUT, client.wait_until_ready())
+            .await
             .context("the client did not become ready")?;
         Ok(client)
     }

@@ -10,24 +10,24 @@ use std::time::Instant;
 use tokio::process::Command;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Release {
+pub enum ReleaseVersion {
     Current,
-    /// Release 0.8.0.
+    /// Release 0.9.0.
     Previous,
     /// Release 0.6.0, the oldest from which a rolling upgrade starts.
     Oldest,
 }
 
-impl Release {
+impl ReleaseVersion {
     /// Returns the path in the release's environment variable, or else its default in the target
     /// directory of this executable.
     pub fn find_binary(self) -> Result<PathBuf> {
         let (variable, path, command) = match self {
             Self::Current => ("CORAVEL_BINARY", "coravel", "cargo build"),
             Self::Previous => (
-                "CORAVEL_0_8_BINARY",
-                "tools/release-0.8/coravel",
-                "scripts/build-old-release 0.8",
+                "CORAVEL_0_9_BINARY",
+                "tools/release-0.9/coravel",
+                "scripts/build-old-release 0.9",
             ),
             Self::Oldest => (
                 "CORAVEL_0_6_BINARY",
@@ -43,10 +43,12 @@ impl Release {
             .ancestors()
             .skip(1)
             .take(3)
-            .map(|it| it.join(path));
-        candidates.find(|it| it.is_file()).with_context(|| {
-            format!("no {path} near {executable:?}: run `{command}` or set {variable}")
-        })
+            .map(|ancestor| ancestor.join(path));
+        candidates
+            .find(|candidate| candidate.is_file())
+            .with_context(|| {
+                format!("no {path} near {executable:?}: run `{command}` or set {variable}")
+            })
     }
 
     pub(crate) async fn start_cluster(
@@ -57,7 +59,7 @@ impl Release {
         if self != Self::Current {
             return start_old_release(self, directory, options).await;
         }
-        let settings = options.settings.iter().map(|it| it.parse());
+        let settings = options.settings.iter().map(|setting| setting.parse());
         let cluster_options = ClusterOptions {
             nodes_per_operator: NonZeroU16::new(options.nodes_per_operator),
             gateway_count: NonZeroU16::new(options.gateway_count),
@@ -71,7 +73,7 @@ impl Release {
 /// `release` writes every file itself. Its processes are then restarted as children, so
 /// that they end with the test.
 async fn start_old_release(
-    release: Release,
+    release: ReleaseVersion,
     directory: &Path,
     options: &TestOptions,
 ) -> Result<DevCluster> {
@@ -83,7 +85,12 @@ async fn start_old_release(
             options.nodes_per_operator
         ))
         .arg(format!("--gateways={}", options.gateway_count))
-        .args(options.settings.iter().map(|it| format!("--set={it}")))
+        .args(
+            options
+                .settings
+                .iter()
+                .map(|setting| format!("--set={setting}")),
+        )
         .output()
         .await?;
     let message = String::from_utf8_lossy(&output.stderr);
@@ -91,7 +98,7 @@ async fn start_old_release(
     let mut cluster = DevCluster::open(directory)?;
     cluster.stop_cluster()?;
     let processes = cluster.get_description().processes.iter();
-    let names: Vec<_> = processes.map(|it| it.name.clone()).collect();
+    let names: Vec<_> = processes.map(|process| process.name.clone()).collect();
     cluster.start_processes(&names)?;
     cluster.wait_until_ready(&names).await?;
     Ok(cluster)
@@ -102,7 +109,7 @@ impl TestCluster {
     pub async fn install_release(
         &mut self,
         names: &[impl AsRef<str>],
-        release: Release,
+        release: ReleaseVersion,
     ) -> Result<()> {
         for name in names.iter().map(AsRef::as_ref) {
             self.stop_processes(&[name])?;

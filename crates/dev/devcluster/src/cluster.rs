@@ -101,7 +101,9 @@ impl DevCluster {
     /// Returns one client for each gateway of the first hospital.
     pub fn create_s3_clients(&self, bucket: &str) -> Result<Vec<S3Client>, DevClusterError> {
         let gateways = self.description.list_gateways(FIRST_HOSPITAL);
-        (gateways.map(|it| Ok(S3Client::new(&self.get_s3_config(&it.name)?, bucket)?))).collect()
+        gateways
+            .map(|gateway| Ok(S3Client::new(&self.get_s3_config(&gateway.name)?, bucket)?))
+            .collect()
     }
 
     /// Returns the process names of the operator's nodes.
@@ -164,12 +166,16 @@ impl DevCluster {
 
     /// Sends SIGSTOP.
     pub fn pause_processes(&self, names: &[impl AsRef<str>]) -> Result<(), DevClusterError> {
-        (self.find_handles(names)?.iter()).try_for_each(|it| it.send_signal(Signal::STOP))
+        self.find_handles(names)?
+            .iter()
+            .try_for_each(|handle| handle.send_signal(Signal::STOP))
     }
 
     /// Sends SIGCONT.
     pub fn resume_processes(&self, names: &[impl AsRef<str>]) -> Result<(), DevClusterError> {
-        (self.find_handles(names)?.iter()).try_for_each(|it| it.send_signal(Signal::CONT))
+        self.find_handles(names)?
+            .iter()
+            .try_for_each(|handle| handle.send_signal(Signal::CONT))
     }
 
     /// Kills the processes and empties their data directories.
@@ -206,13 +212,16 @@ impl DevCluster {
     /// Returns the usage of each running process that this handle started.
     pub fn list_usage(&self) -> Vec<(&ProcessDescription, ResourceUsage)> {
         let processes = self.description.processes.iter();
-        (processes.filter_map(|it| Some((it, self.children.get(&it.name)?.get_usage()?)))).collect()
+        processes
+            .filter_map(|process| Some((process, self.children.get(&process.name)?.get_usage()?)))
+            .collect()
     }
 
     /// Returns those of `names` that are not paused.
     pub(crate) fn exclude_paused(&self, names: &[String]) -> Result<Vec<String>, DevClusterError> {
         let processes = names.iter().zip(self.find_processes(names)?);
-        let unpaused = processes.filter(|(_, handles)| !handles.iter().any(|it| it.is_paused()));
+        let unpaused =
+            processes.filter(|(_, handles)| !handles.iter().any(|handle| handle.is_paused()));
         Ok(unpaused.map(|(name, _)| name.clone()).collect())
     }
 
@@ -266,17 +275,21 @@ impl DevCluster {
             self.children
                 .get(name)
                 .copied()
-                .filter(|it| it.is_running())
+                .filter(|handle| handle.is_running())
         };
         let children: Vec<_> = names.iter().map(|name| get_child(name.as_ref())).collect();
-        let servers = match children.contains(&None) {
-            true => scan_server_processes()?,
-            false => Vec::new(),
+        let servers = if children.contains(&None) {
+            scan_server_processes()?
+        } else {
+            Vec::new()
         };
         let results = names.iter().zip(children).map(|(name, child)| {
             let config_file = &self.description.get_process(name.as_ref())?.config_file;
             let matches = servers.iter().filter(|(path, _)| path == config_file);
-            Ok(child.map_or_else(|| matches.map(|it| it.1).collect(), |child| vec![child]))
+            Ok(child.map_or_else(
+                || matches.map(|entry| entry.1).collect(),
+                |child| vec![child],
+            ))
         });
         results.collect()
     }

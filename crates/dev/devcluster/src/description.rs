@@ -98,14 +98,20 @@ impl ClusterDescription {
     }
 
     pub fn list_processes(&self, role: Role) -> impl Iterator<Item = &ProcessDescription> {
-        self.processes.iter().filter(move |it| it.role == role)
+        self.processes
+            .iter()
+            .filter(move |process| process.role == role)
     }
 
     pub fn list_nodes(&self, operator: &str) -> impl Iterator<Item = &ProcessDescription> {
-        (self.processes.iter()).filter(move |it| it.operator.as_deref() == Some(operator))
+        self.processes
+            .iter()
+            .filter(move |process| process.operator.as_deref() == Some(operator))
     }
 
     pub fn list_gateways(&self, hospital: &str) -> impl Iterator<Item = &ProcessDescription> {
-        (self.processes.iter()).filter(move |it| it.hospital.as_deref() == Some(hospital))
+        self.processes
+            .iter()
+            .filter(move |process| process.hospital.as_deref() == Some(hospital))
     }
 }

@@ -101,7 +101,10 @@ mod tests {
         };
         let ports: BTreeSet<u16> = std::thread::scope(|scope| {
             let threads = [(); 30].map(|()| scope.spawn(allocate_ports));
-            (threads.into_iter().flat_map(|it| it.join().unwrap())).collect()
+            threads
+                .into_iter()
+                .flat_map(|thread| thread.join().unwrap())
+                .collect()
         });
         assert_eq!(ports.len(), 30 * 40);
         assert!(ports.iter().all(|port| AUTOMATIC_PORTS.contains(port)));

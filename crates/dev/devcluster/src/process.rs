@@ -34,7 +34,10 @@ impl ProcessHandle {
     /// stays in this session: with scheduler autogroups, thread priorities apply only within one.
     pub fn spawn(description: &ProcessDescription) -> Result<Self, DevClusterError> {
         let spawn_child = || -> io::Result<Self> {
-            let log = (File::options().create(true).append(true)).open(&description.log_file)?;
+            let log = File::options()
+                .create(true)
+                .append(true)
+                .open(&description.log_file)?;
             let child = Command::new(&description.command[0])
                 .args(&description.command[1..])
                 .current_dir("/")
@@ -44,7 +47,9 @@ impl ProcessHandle {
                 .process_group(0)
                 .spawn()?;
             let process = Process::new(child.id() as i32);
-            (process.and_then(|it| Self::from_process(&it))).map_err(io::Error::other)
+            process
+                .and_then(|process| Self::from_process(&process))
+                .map_err(io::Error::other)
         };
         spawn_child().map_err(|error| DevClusterError::Spawn {
             name: description.name.clone(),
@@ -103,7 +108,7 @@ impl ProcessHandle {
         let cgroups = process.cgroups().ok()?.0;
         let legacy_cgroup = cgroups
             .iter()
-            .find(|it| it.controllers.iter().any(|name| name == "cpu"));
+            .find(|cgroup| cgroup.controllers.iter().any(|name| name == "cpu"));
         let has_cpu_controller = |path: &&Path| {
             Path::new(&format!("/sys/fs/cgroup{}/cpu.weight", path.display())).exists()
         };
@@ -143,12 +148,17 @@ pub(crate) fn scan_server_processes() -> Result<Vec<(PathBuf, ProcessHandle)>, D
             [_, role, flag] => (role, flag.strip_prefix("--config=")?),
             _ => return None,
         };
-        Role::ALL.iter().find(|it| it.get_name() == role)?;
+        Role::ALL
+            .iter()
+            .find(|candidate| candidate.get_name() == role)?;
         let config_file = process.cwd().unwrap_or_default().join(config_file);
         let handle = ProcessHandle::from_process(&process).ok()?;
         Some((config_file.canonicalize().unwrap_or(config_file), handle))
     };
-    Ok((all_processes()?.flatten().filter_map(inspect_process)).collect())
+    Ok(all_processes()?
+        .flatten()
+        .filter_map(inspect_process)
+        .collect())
 }
 
 /// Sends SIGTERM, and SIGKILL to those that remain after `timeout`. Blocks until all have exited.

@@ -12,8 +12,10 @@ use std::path::Path;
 use std::{fs, thread};
 use toml::{Table, Value, toml};
 
-/// A role's processes together get this many threads per core and priority.
-const THREADS_PER_CORE: usize = 2;
+/// A role's processes together get this many threads per core.
+const FOREGROUND_THREADS_PER_CORE: usize = 2;
+/// More only add wakeups to a rebuild (journal/where-the-time-goes-one-machine.md).
+const BACKGROUND_THREADS_PER_CORE: usize = 1;
 const MAX_CATALOG_THREAD_COUNT: usize = 8;
 
 pub(crate) fn build_catalog_addresses(ports: &[u16]) -> CatalogAddresses {
@@ -30,14 +32,17 @@ pub(crate) fn write_config(
     let metrics_address = process.metrics_address.to_string();
     let catalog_addresses = Value::try_from(build_catalog_addresses(&settings.catalog_ports))
         .expect("addresses are representable in TOML");
-    let thread_count = choose_thread_count(settings, process.role) as i64;
+    let [foreground_count, background_count] =
+        [FOREGROUND_THREADS_PER_CORE, BACKGROUND_THREADS_PER_CORE].map(|threads_per_core| {
+            choose_thread_count(settings, process.role, threads_per_core) as i64
+        });
     let mut table = toml! {
         credentials_dir = "credentials"
         metrics_address = metrics_address
         catalog_addresses = catalog_addresses
         [runtime]
-        foreground_thread_count = thread_count
-        background_thread_count = thread_count
+        foreground_thread_count = foreground_count
+        background_thread_count = background_count
     };
     let mut section = build_section(process.role, &process.listen_address.to_string());
     if let Some(hospital) = &process.hospital {
@@ -104,7 +109,7 @@ fn build_tls_section() -> Table {
     }
 }
 
-fn choose_thread_count(settings: &ClusterSettings, role: Role) -> usize {
+fn choose_thread_count(settings: &ClusterSettings, role: Role, threads_per_core: usize) -> usize {
     let core_count = thread::available_parallelism().map_or(1, usize::from);
     let (process_count, max_thread_count) = match role {
         Role::Catalog => (CATALOG_COUNT, core_count.min(MAX_CATALOG_THREAD_COUNT)),
@@ -114,7 +119,7 @@ fn choose_thread_count(settings: &ClusterSettings, role: Role) -> usize {
         ),
         Role::Gateway => (settings.gateway_count.into(), core_count),
     };
-    (THREADS_PER_CORE * core_count)
+    (threads_per_core * core_count)
         .div_ceil(process_count)
         .min(max_thread_count)
 }

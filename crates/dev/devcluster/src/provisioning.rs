@@ -7,7 +7,7 @@ use crate::{ClusterDescription, ClusterOptions, DevClusterError, ProcessDescript
 use coravel_admin::{AdminConfig, Administrator, Enrolment, Role, Trust};
 use coravel_admin::{OutputFile, OutputKind, issue_into_directory};
 use coravel_admin::{create_private_directory, initialize_trust};
-use coravel_pki::{Authority, DEFAULT_LEAF_VALIDITY, directory};
+use coravel_pki::{Authority, ClusterPurpose, DEFAULT_LEAF_VALIDITY, directory};
 use coravel_segment::Keyring;
 use coravel_types::{CatalogHostId, GatewayId, Identity, NodeId, Slot};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
@@ -32,12 +32,19 @@ impl ClusterDescription {
         let catalog_ports = catalog_ports.collect::<Result<Vec<_>, _>>()?;
         let addresses = build_catalog_addresses(&catalog_ports);
         let mut cluster = Self {
-            admin_config: initialize_trust(directory, addresses.clone())?,
+            admin_config: initialize_trust(
+                directory,
+                addresses.clone(),
+                ClusterPurpose::Development,
+            )?,
             s3: S3Access {
                 access_key: String::new(),
                 secret_key: String::new(),
                 region: "us-east-1".to_owned(),
-                ca_file: (options.s3_tls.then(|| create_s3_certificate(directory))).transpose()?,
+                ca_file: options
+                    .s3_tls
+                    .then(|| create_s3_certificate(directory))
+                    .transpose()?,
             },
             second_hospital_s3: None,
             processes: Vec::new(),
@@ -139,7 +146,7 @@ impl ClusterDescription {
     }
 
     fn allocate_port(&mut self) -> Result<u16, DevClusterError> {
-        (self.settings.ports).allocate_port(&self.settings.directory)
+        self.settings.ports.allocate_port(&self.settings.directory)
     }
 
     fn describe_process(
@@ -199,14 +206,18 @@ impl ClusterDescription {
 /// Writes the gateways' HTTPS certificate and key. Returns the file of the CA that signed it.
 fn create_s3_certificate(directory: &Path) -> Result<PathBuf, DevClusterError> {
     let mut parameters = CertificateParams::default();
-    (parameters.distinguished_name).push(DnType::CommonName, "Coravel development CA");
+    parameters
+        .distinguished_name
+        .push(DnType::CommonName, "Coravel development CA");
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![rcgen::KeyUsagePurpose::KeyCertSign];
     let issuer = CertifiedIssuer::self_signed(parameters, KeyPair::generate()?)?;
 
     let names = ["127.0.0.1", "localhost", "s3.localhost", "*.s3.localhost"];
     let mut parameters = CertificateParams::new(names.map(String::from))?;
-    (parameters.distinguished_name).push(DnType::CommonName, "localhost");
+    parameters
+        .distinguished_name
+        .push(DnType::CommonName, "localhost");
     parameters.extended_key_usages = vec![rcgen::ExtendedKeyUsagePurpose::ServerAuth];
     parameters.use_authority_key_identifier_extension = true;
     let key = KeyPair::generate()?;

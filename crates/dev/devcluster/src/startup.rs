@@ -32,9 +32,10 @@ impl DevCluster {
         create_private_directory(directory)?;
         let directory = canonicalize_path(directory)?;
         let _lock = lock_directory(&directory)?;
-        let mut description = match directory.join(DESCRIPTION_FILE_NAME).exists() {
-            true => reopen_description(&directory, &options)?,
-            false => ClusterDescription::create(&directory, &options)?,
+        let mut description = if directory.join(DESCRIPTION_FILE_NAME).exists() {
+            reopen_description(&directory, &options)?
+        } else {
+            ClusterDescription::create(&directory, &options)?
         };
         let settings = &mut description.settings;
         grow_count(
@@ -139,7 +140,7 @@ impl DevCluster {
         let node_count = self.description.settings.nodes_per_operator.into();
         for slot in Slot::ALL {
             let name = format!("op{slot}");
-            (self.description)
+            self.description
                 .provision_operator(&self.administrator, &name, Some(slot), node_count)
                 .await?;
         }
@@ -185,7 +186,7 @@ impl DevCluster {
         added_count: usize,
     ) -> Result<Vec<String>, DevClusterError> {
         let node_count = existing_count + added_count;
-        (self.description)
+        self.description
             .provision_operator(&self.administrator, operator, None, node_count)
             .await?;
         let names = self.list_node_names(operator)?.split_off(existing_count);
@@ -221,7 +222,7 @@ impl DevCluster {
         let map = view.get_map();
         let processes = self.description.list_processes(role);
         Ok(collect_names(
-            processes.filter(|it| !map.is_revoked(it.identity)),
+            processes.filter(|process| !map.is_revoked(process.identity)),
         ))
     }
 
@@ -260,7 +261,7 @@ fn reopen_description(
     }
     if let Some(port) = options
         .base_port
-        .filter(|it| it.get() != settings.first_s3_port)
+        .filter(|port| port.get() != settings.first_s3_port)
     {
         return Err(DevClusterError::OptionConflict {
             option: format!("--base-port {port}"),
@@ -268,7 +269,9 @@ fn reopen_description(
         });
     }
     settings.binary = options.binary.clone();
-    (settings.overrides).retain(|existing| !options.overrides.contains(existing));
+    settings
+        .overrides
+        .retain(|existing| !options.overrides.contains(existing));
     settings.overrides.extend(options.overrides.iter().cloned());
     for process in &mut description.processes {
         process.command[0] = options.binary.display().to_string();

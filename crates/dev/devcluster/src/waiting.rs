@@ -115,7 +115,11 @@ impl DevCluster {
         condition: &str,
         waiting: impl Future<Output = Result<T, DevClusterError>>,
     ) -> Result<T, DevClusterError> {
-        let has_exited = |name: &&str| self.children.get(*name).is_some_and(|it| !it.is_running());
+        let has_exited = |name: &&str| {
+            self.children
+                .get(*name)
+                .is_some_and(|child| !child.is_running())
+        };
         let watching = async {
             loop {
                 sleep(EXIT_CHECK_INTERVAL).await;

@@ -58,10 +58,12 @@ impl Summary {
 pub fn check_history(events: &[Event]) -> Vec<Violation> {
     let outages: Vec<&Event> = events
         .iter()
-        .filter(|it| it.action == Action::Outage)
+        .filter(|event| event.action == Action::Outage)
         .collect();
     let is_within_outage = |event: &Event| {
-        (outages.iter()).any(|it| it.start_us <= event.start_us && event.end_us <= it.end_us)
+        outages
+            .iter()
+            .any(|outage| outage.start_us <= event.start_us && event.end_us <= outage.end_us)
     };
     let mut violations = Vec::new();
     let mut events_by_key: BTreeMap<&str, Vec<&Event>> = BTreeMap::new();
@@ -80,13 +82,17 @@ pub fn check_history(events: &[Event]) -> Vec<Violation> {
             events_by_key.entry(&event.key).or_default().push(event);
         }
     }
-    violations
-        .extend((events_by_key.into_iter()).filter_map(|(key, events)| check_key(key, &events)));
+    violations.extend(
+        events_by_key
+            .into_iter()
+            .filter_map(|(key, events)| check_key(key, &events)),
+    );
     violations
 }
 
 fn check_key(key: &str, events: &[&Event]) -> Option<Violation> {
-    let written_etags: HashSet<&String> = (events.iter())
+    let written_etags: HashSet<&String> = events
+        .iter()
         .filter_map(|event| match &event.action {
             Action::Write {
                 version,

@@ -134,11 +134,13 @@ pub fn find_failure<'a>(events: &'a [Event], causes: &RefusalCauses) -> Option<&
         }
         let writes = events.iter().filter(is_write);
         let key_write_count = writes
-            .filter(|it| it.key == event.key && it.start_us <= event.end_us)
+            .filter(|write| write.key == event.key && write.start_us <= event.end_us)
             .count();
         key_write_count > 1
-            && (causes.machine_stalls.iter())
-                .any(|it| it.start <= event.end_us && start_us <= it.end)
+            && causes
+                .machine_stalls
+                .iter()
+                .any(|stall| stall.start <= event.end_us && start_us <= stall.end)
     };
     let is_explained = |event: &Event| {
         // Includes `event`.
@@ -148,14 +150,18 @@ pub fn find_failure<'a>(events: &'a [Event], causes: &RefusalCauses) -> Option<&
                 && event.start_us <= other.end_us
         }));
         is_order_refusal(event)
-            && (overlapping_writes.iter()).any(|it| it.end_us - it.start_us >= MIN_STALL_US)
+            && overlapping_writes
+                .iter()
+                .any(|write| write.end_us - write.start_us >= MIN_STALL_US)
     };
     let max_refusal_count = events.iter().filter(is_write).count() / 100;
     let failures = || {
         let failures = events.iter().filter(|event| event.is_unavailable());
         failures.filter(|event| !(is_order_refusal(event) && has_met_machine_stall(event)))
     };
-    (failures().find(|event| !is_explained(event))).or_else(|| failures().nth(max_refusal_count))
+    failures()
+        .find(|event| !is_explained(event))
+        .or_else(|| failures().nth(max_refusal_count))
 }
 
 /// Writes one JSON line per event.

@@ -80,7 +80,10 @@ impl<C: ObjectClient> Call<'_, C> {
                 Outcome::Unknown
             }
         };
-        let note = result.err().map(|it| it.to_string()).unwrap_or_default();
+        let note = result
+            .err()
+            .map(|error| error.to_string())
+            .unwrap_or_default();
         self.record_event(
             key,
             Action::Write {
@@ -132,10 +135,10 @@ impl<C: ObjectClient> Recorder<C> {
     /// Returns the keys of the writes whose outcome `is_selected` accepts.
     pub fn list_written_keys(&self, is_selected: impl Fn(Outcome) -> bool) -> BTreeSet<String> {
         let events = self.events.lock();
-        let writes = (events.iter()).filter(
-            |it| matches!(it.action, Action::Write { outcome, .. } if is_selected(outcome)),
+        let writes = events.iter().filter(
+            |event| matches!(event.action, Action::Write { outcome, .. } if is_selected(outcome)),
         );
-        writes.map(|it| it.key.clone()).collect()
+        writes.map(|event| event.key.clone()).collect()
     }
 
     pub async fn put_object(
@@ -149,11 +152,12 @@ impl<C: ObjectClient> Recorder<C> {
         let client = &self.clients[gateway];
         let parts: Vec<Bytes> = content
             .chunks(MIN_PART_SIZE)
-            .map(|it| content.slice_ref(it))
+            .map(|chunk| content.slice_ref(chunk))
             .collect();
-        let etag = match upload.is_multipart {
-            true => compute_multipart_etag(&parts),
-            false => compute_etag(&content),
+        let etag = if upload.is_multipart {
+            compute_multipart_etag(&parts)
+        } else {
+            compute_etag(&content)
         };
         self.uploads.lock().insert(etag.clone(), upload);
         let call = self.start_call(gateway, &format!("PUT {upload:?}"));
@@ -275,7 +279,7 @@ impl<C: ObjectClient> Recorder<C> {
     ) -> Option<Vec<String>> {
         let call = self.start_call(gateway, "LIST");
         let mut versions: BTreeMap<String, Version> =
-            keys.iter().map(|it| (it.clone(), None)).collect();
+            keys.iter().map(|key| (key.clone(), None)).collect();
         let (mut listed_keys, mut token) = (Vec::new(), None);
         loop {
             let page = self.clients[gateway]
@@ -284,8 +288,11 @@ impl<C: ObjectClient> Recorder<C> {
             let page = page.map_err(|error| call.record_failure("", &error)).ok()?;
             for object in page.objects {
                 let etag = object.etag.trim_matches('"').to_owned();
-                let has_other_size = (self.uploads.lock().get(&etag))
-                    .is_some_and(|it| it.size as u64 != object.size);
+                let has_other_size = self
+                    .uploads
+                    .lock()
+                    .get(&etag)
+                    .is_some_and(|upload| upload.size as u64 != object.size);
                 if has_other_size || listed_keys.last() >= Some(&object.key) {
                     let note = format!("wrong size or order: {object:?}");
                     call.record_event(&object.key, Action::WrongResponse, &note);

@@ -48,7 +48,8 @@ impl Model for Register {
 /// Each write with an unknown outcome doubles the search. Any of them may have had no effect, so
 /// a linearization without those that no read saw proves the history correct, and is tried first.
 pub fn check_register(events: &[&Event]) -> CheckResult {
-    let read_versions: HashSet<&Version> = (events.iter())
+    let read_versions: HashSet<&Version> = events
+        .iter()
         .filter_map(|event| match &event.action {
             Action::Read { version } => Some(version),
             _ => None,
@@ -88,8 +89,9 @@ fn search_linearization(
         })
     };
     let operations: Vec<_> = events.iter().filter_map(convert_event).collect();
-    match operations.is_empty() {
-        true => CheckResult::Ok,
-        false => check_operations_timeout(&operations, SEARCH_TIMEOUT),
+    if operations.is_empty() {
+        CheckResult::Ok
+    } else {
+        check_operations_timeout(&operations, SEARCH_TIMEOUT)
     }
 }

@@ -17,7 +17,7 @@ fn build_event(start_us: i64, end_us: i64, action: Action) -> Event {
 
 /// An empty `etag` is an absent key.
 fn parse_version(etag: &str) -> Version {
-    Some(etag.to_owned()).filter(|it| !it.is_empty())
+    Some(etag.to_owned()).filter(|etag| !etag.is_empty())
 }
 
 fn build_write(etag: &str, outcome: Outcome) -> Action {
@@ -53,7 +53,7 @@ fn check_sequence(actions: &[Action]) -> Vec<Violation> {
 
 #[test]
 fn wrong_sequences_are_not_linearizable() {
-    let [put_a, put_b, delete] = ["a", "b", ""].map(|it| build_write(it, Acknowledged));
+    let [put_a, put_b, delete] = ["a", "b", ""].map(|etag| build_write(etag, Acknowledged));
     let [read_a, read_b, read_absent] = ["a", "b", ""].map(build_read);
     let cases = [
         ("lost write", vec![put_a.clone(), read_absent.clone()]),

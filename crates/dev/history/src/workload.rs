@@ -91,7 +91,7 @@ impl<C: ObjectClient> Workload<C> {
         let prefix = format!("{}once/", self.key_prefix);
         let mut keys = self
             .recorder
-            .list_written_keys(|it| it == Outcome::Acknowledged);
+            .list_written_keys(|outcome| outcome == Outcome::Acknowledged);
         keys.retain(|key| key.starts_with(&prefix));
         keys
     }
@@ -157,7 +157,7 @@ impl<C: ObjectClient> WorkloadClient<C> {
         let generation = recorder.get_time_us() / HOT_KEY_LIFETIME_US;
         let prefix = format!("{}hot/{generation}/", self.options.key_prefix);
         let hot_keys: Vec<String> = (0..HOT_KEY_COUNT)
-            .map(|it| format!("{prefix}{it}"))
+            .map(|index| format!("{prefix}{index}"))
             .collect();
         let key = &hot_keys[self.random.random_range(0..HOT_KEY_COUNT)];
         match self.random.random_range(0..100) {

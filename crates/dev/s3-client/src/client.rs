@@ -162,7 +162,9 @@ impl S3Client {
 
     /// Returns the upload ID.
     pub async fn create_upload(&self, key: &str) -> Result<String, S3Error> {
-        let action = (self.bucket).create_multipart_upload(Some(&self.credentials), key);
+        let action = self
+            .bucket
+            .create_multipart_upload(Some(&self.credentials), key);
         let document = self.run_action(action).await?.read_text().await?;
         let response = CreateMultipartUpload::parse_response(&document)
             .map_err(S3Error::from_response_error)?;
@@ -178,7 +180,9 @@ impl S3Client {
         body: impl Into<RequestBody>,
     ) -> Result<String, S3Error> {
         let credentials = Some(&self.credentials);
-        let action = (self.bucket).upload_part(credentials, key, part_number, upload_id);
+        let action = self
+            .bucket
+            .upload_part(credentials, key, part_number, upload_id);
         get_etag(&self.send_action(action, body.into()).await?)
     }
 
@@ -192,7 +196,8 @@ impl S3Client {
         let etags: Vec<&str> = etags.iter().map(String::as_str).collect();
         let credentials = Some(&self.credentials);
         let action =
-            (self.bucket).complete_multipart_upload(credentials, key, upload_id, etags.into_iter());
+            self.bucket
+                .complete_multipart_upload(credentials, key, upload_id, etags.into_iter());
         let body = action.clone().body().map_err(S3Error::from_config_error)?;
         let response = self.send_action(action, body.into()).await?;
         let status = response.get_status();
@@ -206,7 +211,9 @@ impl S3Client {
     }
 
     pub async fn abort_upload(&self, key: &str, upload_id: &str) -> Result<(), S3Error> {
-        let action = (self.bucket).abort_multipart_upload(Some(&self.credentials), key, upload_id);
+        let action = self
+            .bucket
+            .abort_multipart_upload(Some(&self.credentials), key, upload_id);
         self.run_action(action).await.map(drop)
     }
 

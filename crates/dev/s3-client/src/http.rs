@@ -118,9 +118,10 @@ impl HttpClient {
         let response = response.map_err(|_| S3Error::Timeout { timeout })?;
         let response = response.map_err(|error| {
             let reason = describe_error(&error);
-            match error.is_connect() {
-                true => S3Error::Connect { reason },
-                false => S3Error::Transport { reason },
+            if error.is_connect() {
+                S3Error::Connect { reason }
+            } else {
+                S3Error::Transport { reason }
             }
         })?;
         let (status, is_success) = (response.status().as_u16(), response.status().is_success());

@@ -117,12 +117,20 @@ fn second_fault_during_a_rebuild_delays_no_upload_by_two_seconds() {
     }
 }
 
+#[test]
+fn paused_node_delays_no_upload_of_many_segments_by_two_seconds() {
+    run_recovery_script("paused-large-upload");
+}
+
 /// Asserts that one of the first seeds fails with `bug`, with one of `expected_messages`.
 fn assert_bug_is_detected(bug: &str, expected_messages: &[&str]) {
     let is_detected = (1..=12).any(|seed| {
         let output = run_simulation(&format!("seed {seed} --plant {bug}"));
         let errors = String::from_utf8_lossy(&output.stderr);
-        !output.status.success() && expected_messages.iter().any(|it| errors.contains(it))
+        !output.status.success()
+            && expected_messages
+                .iter()
+                .any(|message| errors.contains(message))
     });
     assert!(is_detected, "no seed detects {bug}");
 }

@@ -55,6 +55,8 @@ const DOCUMENT_LIMITS: QueueLimits = QueueLimits {
 const MIN_QUEUED_DOCUMENT_SIZE: usize = 64 * KIB;
 /// A copy of a segment takes about 8 MiB that its write has not reserved.
 const MAX_SEGMENT_COPY_COUNT: usize = 4;
+/// At most one part in this many of the memory holds sent data that awaits a receipt.
+const SPLICE_MEMORY_DIVISOR: usize = 32;
 
 /// Reads and writes have separate queues, so that an excess of one does not refuse the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,14 +85,20 @@ impl Admission {
             capacity: MAX_RUNNING_REQUEST_COUNT.min(thread_count * REQUEST_LIMITS.capacity),
             ..REQUEST_LIMITS
         };
+        // With little memory, transfers wait for their turn instead of being refused a window.
+        let transfer_limits = QueueLimits {
+            capacity: memory_bytes.clamp(MAX_TRANSFER_WEIGHT, TRANSFER_LIMITS.capacity),
+            ..TRANSFER_LIMITS
+        };
+        let splice_size = endpoint.limit_splice_memory(memory_bytes / SPLICE_MEMORY_DIVISOR);
         Self {
             endpoint,
             upload_counts: Mutex::default(),
             queue_event_count: AtomicU64::default(),
             requests: [request_limits; 2].map(FairQueue::new),
-            transfers: [TRANSFER_LIMITS; 2].map(FairQueue::new),
+            transfers: [transfer_limits; 2].map(FairQueue::new),
             documents: FairQueue::new(DOCUMENT_LIMITS),
-            memory: TransferMemory::new(memory_bytes),
+            memory: TransferMemory::new(memory_bytes, splice_size),
             segment_copies: Semaphore::new(MAX_SEGMENT_COPY_COUNT),
         }
     }
@@ -98,7 +106,9 @@ impl Admission {
 
 /// Returns the tenant of the enclosing `RequestPermit::run_in_scope`.
 pub(crate) fn get_current_tenant() -> Tenant {
-    (PERMIT.try_with(|permit| permit.tenant.clone())).unwrap_or(Tenant::Internal)
+    PERMIT
+        .try_with(|permit| permit.tenant.clone())
+        .unwrap_or(Tenant::Internal)
 }
 
 /// Returns whether any request has had to wait in a queue since the arrival of the one in the
@@ -114,7 +124,13 @@ pub fn has_met_overload() -> bool {
 /// which others of its tenant wait.
 pub(crate) fn is_delaying_own_tenant() -> bool {
     let has_waiters = |permit: &RequestPermit| {
-        (permit.state.lock().stages.iter().flatten()).any(QueuePermit::has_tenant_waiters)
+        permit
+            .state
+            .lock()
+            .stages
+            .iter()
+            .flatten()
+            .any(QueuePermit::has_tenant_waiters)
     };
     PERMIT.try_with(has_waiters).unwrap_or(false)
 }
@@ -341,7 +357,9 @@ impl TransferPermit {
         // Read-ahead gains a slow requester nothing. A write's buffers allow a retry at any speed.
         let may_borrow =
             self.direction == Direction::Write || !self.request.state.lock().is_requester_bound;
-        (window.resize(expected_size, may_borrow, Instant::now())).max(min_size)
+        window
+            .resize(expected_size, may_borrow, Instant::now())
+            .max(min_size)
     }
 
     /// Records object bytes that were returned to the requester, or received from it.

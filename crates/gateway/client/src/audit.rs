@@ -27,7 +27,7 @@ const MAX_UNANSWERED_COUNT: u32 = 2;
 const MAX_OPEN_FAULT_COUNT: usize = 4096;
 
 /// A projection from which a read got wrong data or none.
-pub(crate) struct Suspicion {
+pub(crate) struct SuspectProjection {
     pub target: SlotNode,
     pub descriptor: SegmentDescriptor,
     /// Whether a block differed from the projection of the authenticated stripe.
@@ -76,7 +76,7 @@ impl Auditor {
 
     pub async fn run_audits(
         mut self,
-        mut suspicions: mpsc::Receiver<Suspicion>,
+        mut suspicions: mpsc::Receiver<SuspectProjection>,
         mut decode_failures: mpsc::Receiver<DecodeFailure>,
     ) {
         let mut audit_at = Instant::now() + self.config.audit.interval;
@@ -86,7 +86,7 @@ impl Auditor {
                 recheck_at = Instant::now() + RECHECK_INTERVAL;
             }
             let result = tokio::select! {
-                Some(suspicion) = suspicions.recv() => self.handle_suspicion(suspicion).await,
+                Some(suspicion) = suspicions.recv() => self.handle_suspect_projection(suspicion).await,
                 Some(failure) = decode_failures.recv() => self.audit_sources(failure).await,
                 () = sleep_until(audit_at) => {
                     let result = self.adopt_findings().await.and(self.audit_sample().await);
@@ -107,8 +107,11 @@ impl Auditor {
         }
     }
 
-    async fn handle_suspicion(&mut self, suspicion: Suspicion) -> Result<(), CatalogError> {
-        let Suspicion {
+    async fn handle_suspect_projection(
+        &mut self,
+        suspicion: SuspectProjection,
+    ) -> Result<(), CatalogError> {
+        let SuspectProjection {
             target,
             descriptor,
             is_proven_corrupt,
@@ -130,7 +133,9 @@ impl Auditor {
             sources,
             descriptor,
         } = failure;
-        let audits = (sources.iter()).map(|&source| self.audit_projection(source, descriptor));
+        let audits = sources
+            .iter()
+            .map(|&source| self.audit_projection(source, descriptor));
         let findings = futures::future::join_all(audits).await;
         for (source, finding) in sources.into_iter().zip(findings) {
             if let Some(finding @ Finding::DigestMismatch) = finding {
@@ -228,7 +233,10 @@ impl Auditor {
             remaining_count: self.open_faults.len(),
             failed_count: 0,
         });
-        for _ in 0..(round.remaining_count).min(MAX_RECHECKS_PER_INTERVAL - round.failed_count) {
+        for _ in 0..round
+            .remaining_count
+            .min(MAX_RECHECKS_PER_INTERVAL - round.failed_count)
+        {
             round.remaining_count -= 1;
             let OpenFault {
                 target,

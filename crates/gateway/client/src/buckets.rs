@@ -2,7 +2,7 @@
 
 use crate::{Client, ClientError, Result};
 use coravel_protocol::command::{Operation, Refusal, SettingName};
-use coravel_protocol::query::{BucketEntry, GetBucket, GetSetting, ListBuckets};
+use coravel_protocol::query::{BucketEntry, GetBucket, ListBuckets};
 use coravel_protocol::ticket::TicketScope;
 use coravel_protocol::versions::BucketChange;
 use coravel_segment::{Keyring, open_document, seal_document};
@@ -98,7 +98,7 @@ impl Client {
         &self,
         name: &SettingName,
     ) -> Result<Option<(CommitIndex, Result<Vec<u8>>)>> {
-        let setting = self.run_query(GetSetting { name: name.clone() }).await?;
+        let setting = self.read_sealed_setting(name).await?;
         let (keyring, context) = (self.get_keyring(), (self.0.hospital, name));
         Ok(setting.map(|setting| {
             let content = open_document(&keyring, SETTING_LABEL, &context, &setting.sealed);

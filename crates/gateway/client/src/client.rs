@@ -2,7 +2,7 @@
 
 use crate::admission::Admission;
 use crate::audit::{
-    Auditor, DECODE_FAILURE_QUEUE_SIZE, DecodeFailure, SUSPICION_QUEUE_SIZE, Suspicion,
+    Auditor, DECODE_FAILURE_QUEUE_SIZE, DecodeFailure, SUSPICION_QUEUE_SIZE, SuspectProjection,
 };
 use crate::cache::StripeCache;
 use crate::health::NodeMonitor;
@@ -12,6 +12,7 @@ use crate::lookup_limiter::LookupLimiter;
 use crate::metrics::ClientMetrics;
 use crate::objects::{ManifestCache, create_manifest_cache};
 use crate::read::{HedgeBudget, RecentSources};
+use crate::setting_cache::SettingCache;
 use crate::{ClientConfig, ClientError, Result};
 use arc_swap::ArcSwap;
 use bytes::Bytes;
@@ -56,6 +57,7 @@ pub(crate) struct ClientState {
     pub leases: Arc<LeaseManager>,
     pub level6: EstimatorState,
     pub manifests: ManifestCache,
+    pub settings: SettingCache,
     pub cache: OnceLock<Arc<StripeCache>>,
     pub lookup_limiter: LookupLimiter,
     pub recent_sources: parking_lot::Mutex<RecentSources>,
@@ -65,7 +67,7 @@ pub(crate) struct ClientState {
     pub admission: Arc<Admission>,
     /// Sixth transfers that outlive their write.
     pub stragglers: TaskTracker,
-    pub suspicions: mpsc::Sender<Suspicion>,
+    pub suspicions: mpsc::Sender<SuspectProjection>,
     /// Separate from `suspicions`, which the reads during a rebuild can keep full.
     pub decode_failures: mpsc::Sender<DecodeFailure>,
     pub translator: Arc<Translator>,
@@ -156,6 +158,7 @@ impl Client {
             level6: EstimatorState::default(),
             lookup_limiter: LookupLimiter::default(),
             manifests: create_manifest_cache(config.manifest_cache_bytes),
+            settings: SettingCache::default(),
             cache: OnceLock::new(),
             recent_sources: Default::default(),
             hedge_budget: Default::default(),
@@ -184,7 +187,7 @@ impl Client {
     /// The tasks hold no reference to the client, so dropping its last clone ends them.
     fn spawn_background_tasks(
         &self,
-        suspicions: mpsc::Receiver<Suspicion>,
+        suspicions: mpsc::Receiver<SuspectProjection>,
         decode_failures: mpsc::Receiver<DecodeFailure>,
     ) {
         let state = &self.0;
@@ -265,7 +268,10 @@ impl Client {
             ),
         };
         let writer = self.0.shutdown.clone().run_until_cancelled_owned(writer);
-        (catalog.get_endpoint().get_executors()).spawn(Priority::Foreground, writer);
+        catalog
+            .get_endpoint()
+            .get_executors()
+            .spawn(Priority::Foreground, writer);
         result
     }
 
@@ -392,7 +398,9 @@ mod tests {
             timeout(reply_timeout, reply).await.is_ok()
         };
         let checks = run_incarnation_checks(check, &confirmed_at, &first_check);
-        (timeout(5 * MAX_INCARNATION_CONFIRMATION_AGE, checks).await).unwrap_err();
+        timeout(5 * MAX_INCARNATION_CONFIRMATION_AGE, checks)
+            .await
+            .unwrap_err();
         let age = confirmed_at.borrow().unwrap().elapsed();
         assert!(age < MAX_INCARNATION_CONFIRMATION_AGE / 2, "{age:?}");
     }

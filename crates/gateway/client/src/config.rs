@@ -118,13 +118,14 @@ fn check_range<T: PartialOrd + Debug>(
     value: T,
     limits: RangeInclusive<T>,
 ) -> Result<()> {
-    match limits.contains(&value) {
-        true => Ok(()),
-        false => Err(ClientError::InvalidConfig {
+    if limits.contains(&value) {
+        Ok(())
+    } else {
+        Err(ClientError::InvalidConfig {
             key,
             expected: format!("in {limits:?}"),
             value: format!("{value:?}"),
-        }),
+        })
     }
 }
 

@@ -342,7 +342,9 @@ impl NodeMonitor {
             table.get_reachability(**id, now) == Reachability::Unreachable
                 && !hints.down_nodes.contains(id)
         });
-        (nodes.map(|(&id, record)| (id, record.registration.address.clone()))).collect()
+        nodes
+            .map(|(&id, record)| (id, record.registration.address.clone()))
+            .collect()
     }
 
     /// Returns the last failure if none of the operator's nodes answers.

@@ -166,13 +166,13 @@ impl Display for ProjectionState {
 }
 
 /// One owner's projection while it is examined.
-struct Examination {
+struct ProjectionCheck {
     target: SlotNode,
     stream: Option<ProjectionStream>,
     state: ProjectionState,
 }
 
-impl Examination {
+impl ProjectionCheck {
     async fn receive_block(&mut self, limit: Duration) -> Option<(Slot, Bytes)> {
         match limit_transfer(limit, self.stream.as_mut()?.receive_block()).await {
             Ok(block) => block.map(|(_, block)| (self.target.slot, block)),
@@ -232,33 +232,31 @@ impl Client {
             1
         };
         let owners = list_owners(&map, descriptor.id.group);
-        let mut examinations =
-            join_all(owners.map(|owner| self.start_examination(owner, descriptor, stripe_count)))
-                .await;
-        let digests = (examinations
+        let mut checks =
+            join_all(owners.map(|owner| self.start_check(owner, descriptor, stripe_count))).await;
+        let digests = checks
             .iter()
-            .filter(|examination| examination.state == ProjectionState::Present))
-        .find_map(|examination| Some(examination.stream.as_ref()?.get_digests()));
+            .filter(|check| check.state == ProjectionState::Present)
+            .find_map(|check| Some(check.stream.as_ref()?.get_digests()));
         let mut error = None;
         if compares_bytes {
             match self
-                .compare_with_fresh_encode(descriptor, &mut examinations)
+                .compare_with_fresh_encode(descriptor, &mut checks)
                 .await
             {
                 Ok(fresh) if descriptor.has_digests(&fresh) => {
-                    let states = examinations
-                        .iter_mut()
-                        .map(|examination| &mut examination.state);
-                    (states.filter(|state| **state == ProjectionState::Present))
+                    let states = checks.iter_mut().map(|check| &mut check.state);
+                    states
+                        .filter(|state| **state == ProjectionState::Present)
                         .for_each(|state| *state = ProjectionState::Equal);
                 }
                 Ok(_) => error = Some("the fresh encode differs from the digest root".into()),
                 Err(cause) => error = Some(cause.to_string()),
             }
         }
-        let projections = examinations
+        let projections = checks
             .into_iter()
-            .map(|Examination { target, state, .. }| {
+            .map(|ProjectionCheck { target, state, .. }| {
                 let operator = map.membership.operators.get(&target.node.operator);
                 ProjectionReport {
                     slot: target.slot,
@@ -280,14 +278,14 @@ impl Client {
         }
     }
 
-    async fn start_examination(
+    async fn start_check(
         &self,
         target: SlotNode,
         descriptor: SegmentDescriptor,
         stripe_count: usize,
-    ) -> Examination {
+    ) -> ProjectionCheck {
         let (monitor, stripes) = (&self.0.monitor, 0..stripe_count);
-        // No other node can stand in for this one, so a short pause must not fail the examination.
+        // No other node can stand in for this one, so a short pause must not fail the check.
         let options = StreamOptions {
             silence_timeout: self.0.config.stall_timeout,
             // A node may answer the class `Read` from its page cache.
@@ -303,7 +301,7 @@ impl Client {
             }
             Ok(stream) => (Some(stream), TransferError::WrongDigests.into()),
         };
-        Examination {
+        ProjectionCheck {
             target,
             stream,
             state,
@@ -314,18 +312,14 @@ impl Client {
     async fn compare_with_fresh_encode(
         &self,
         descriptor: SegmentDescriptor,
-        examinations: &mut [Examination],
+        checks: &mut [ProjectionCheck],
     ) -> Result<ProjectionDigests, SegmentError> {
         let SegmentDescriptor { id, geometry, .. } = descriptor;
         let mut codec = None;
         for stripe_index in 0..geometry.get_stripe_count() {
             let limit = self.0.config.stall_timeout;
-            let received = join_all(
-                examinations
-                    .iter_mut()
-                    .map(|examination| examination.receive_block(limit)),
-            )
-            .await;
+            let received =
+                join_all(checks.iter_mut().map(|check| check.receive_block(limit))).await;
             let blocks: Vec<_> = received
                 .iter()
                 .flatten()
@@ -350,13 +344,12 @@ impl Client {
                     )?;
                 }
             }
-            for (examination, received) in examinations.iter_mut().zip(&received) {
+            for (check, received) in checks.iter_mut().zip(&received) {
                 let is_different = received
                     .as_ref()
                     .is_some_and(|(slot, block)| *block != expected[slot.to_index()]);
-                if is_different && examination.state == ProjectionState::Present {
-                    examination.state =
-                        ProjectionState::Different(format!("stripe {stripe_index}"));
+                if is_different && check.state == ProjectionState::Present {
+                    check.state = ProjectionState::Different(format!("stripe {stripe_index}"));
                 }
             }
         }

@@ -2,9 +2,10 @@
 
 use crate::{ClientError, Result};
 use coravel_protocol::command::{Command, MAX_ABANDONED_SEGMENT_COUNT, Refusal, RequestId};
-use coravel_protocol::query::GetPosition;
+use coravel_protocol::erasure::ERASURE_LEVEL;
+use coravel_protocol::query::{GetPosition, GetRemovalCoverage};
 use coravel_rpc::{CatalogError, ClusterView};
-use coravel_types::{CatalogIncarnation, GroupId, HospitalId, LeaseId, SegmentId};
+use coravel_types::{CatalogIncarnation, CommitIndex, GroupId, HospitalId, LeaseId, SegmentId};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::ops::Deref;
@@ -37,6 +38,8 @@ pub(crate) struct Lease {
     segment_count: AtomicU32,
     request_count: AtomicU64,
     is_invalid: AtomicBool,
+    /// While it is open, the catalog cannot tell its lost writes from its running ones.
+    precedes_rollback: AtomicBool,
     /// Stored segments that no write will commit, until the catalog has declared them dead.
     abandoned_segments: Mutex<Vec<(GroupId, u32)>>,
 }
@@ -51,6 +54,7 @@ impl Lease {
             segment_count: AtomicU32::new(0),
             request_count: AtomicU64::new(0),
             is_invalid: AtomicBool::new(false),
+            precedes_rollback: AtomicBool::new(false),
             abandoned_segments: Mutex::default(),
         }
     }
@@ -93,7 +97,9 @@ impl Lease {
         } else {
             MAX_UNUSED_LEASE_AGE
         };
-        request_count >= MAX_REQUEST_COUNT || self.opened_at.elapsed() >= max_age
+        request_count >= MAX_REQUEST_COUNT
+            || self.opened_at.elapsed() >= max_age
+            || self.precedes_rollback.load(Relaxed)
     }
 }
 
@@ -197,11 +203,14 @@ impl LeaseManager {
 
     /// Maintains the leases until `shutdown`, then closes them.
     pub async fn maintain_leases(&self, shutdown: CancellationToken) {
-        let mut leases = Vec::new();
+        let (mut leases, mut rollback_index) = (Vec::new(), None);
         let maintenance = async {
             self.first_use.cancelled().await;
             loop {
                 let delay = match self.update_leases(&mut leases).await {
+                    Ok(()) if self.detect_rollback(&leases, &mut rollback_index).await => {
+                        RETRY_DELAY
+                    }
                     Ok(()) => RENEWAL_INTERVAL,
                     Err(error) => {
                         tracing::warn!(%error, "cannot open or renew an upload lease");
@@ -220,6 +229,28 @@ impl LeaseManager {
             futures::future::join_all(leases.iter().map(|lease| self.close_lease(lease)));
         // The catalog closes a lease by itself when its renewals stop.
         let _ = timeout(CLOSE_TIMEOUT, closures).await;
+    }
+
+    /// Returns whether the catalog has a report of a rollback other than `known_index`, which a lease of
+    /// the hospital precedes. It then makes `leases` due for rotation, because erasures wait for that.
+    async fn detect_rollback(
+        &self,
+        leases: &[Arc<Lease>],
+        known_index: &mut Option<CommitIndex>,
+    ) -> bool {
+        if self.view.get_map().membership.feature_level < ERASURE_LEVEL {
+            return false;
+        }
+        let query = self.view.get_catalog().run_query(GetRemovalCoverage {});
+        let Ok(Ok(coverage)) = timeout(RETRY_DELAY, query).await else {
+            return false;
+        };
+        let index = coverage.sweep_cause.and_then(|cause| cause.rollback_index);
+        let is_new = std::mem::replace(known_index, index) != index && coverage.has_rollback_leases;
+        for lease in leases {
+            lease.precedes_rollback.fetch_or(is_new, Relaxed);
+        }
+        is_new
     }
 
     async fn update_leases(&self, leases: &mut Vec<Arc<Lease>>) -> Result<(), CatalogError> {
@@ -265,7 +296,11 @@ impl LeaseManager {
     /// Sends one command, so that no backlog delays a renewal. For an expired lease, even an empty
     /// one retains the segments of running writes. A renewal could open it in a rolled-back catalog.
     async fn report_abandoned_segments(&self, lease: &Lease) -> Result<(), CatalogError> {
-        let segments: Vec<_> = (lease.abandoned_segments.lock().iter().copied())
+        let segments: Vec<_> = lease
+            .abandoned_segments
+            .lock()
+            .iter()
+            .copied()
             .take(MAX_ABANDONED_SEGMENT_COUNT)
             .collect();
         let count = segments.len();

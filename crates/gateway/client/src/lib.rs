@@ -1,7 +1,8 @@
 //! The Coravel SDK: the only code that sees an object whole.
 //!
 //! A [`Client`] encrypts and encodes objects on their way to six operators, and decodes them from
-//! any four. The S3 gateway is a thin layer over it. `docs/client.md` describes its behaviour
+//! any four. The S3 gateway is a thin layer over it. `docs/internals/gateway.md` describes its
+//! behaviour
 //! under faults and its configuration.
 
 mod admission;
@@ -13,6 +14,7 @@ mod config;
 mod erasure;
 mod error;
 mod health;
+mod inline_task;
 mod inspection;
 mod lease;
 mod level6;
@@ -27,6 +29,7 @@ mod quota;
 mod read;
 mod requester;
 mod restore;
+mod setting_cache;
 #[cfg(test)]
 mod test_support;
 mod tickets;

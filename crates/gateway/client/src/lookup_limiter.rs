@@ -37,7 +37,10 @@ impl LookupLimiter {
             permit: None,
             is_released: false,
         };
-        let semaphore = (self.0.lock().entry(name.clone()))
+        let semaphore = self
+            .0
+            .lock()
+            .entry(name.clone())
             .or_insert_with(|| Arc::new(Semaphore::new(MAX_PENDING_COUNT)))
             .clone();
         let result = timeout(WAIT_TIMEOUT, semaphore.acquire_owned()).await;

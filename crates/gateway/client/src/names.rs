@@ -31,6 +31,12 @@ impl Client {
         Ok(())
     }
 
+    /// Returns whether this client has used `bucket` and found it sealed. A listing of such a
+    /// bucket waits for its index, without a timeout.
+    pub fn is_known_sealed(&self, bucket: &str) -> bool {
+        self.0.translator.is_known_sealed(bucket)
+    }
+
     /// Returns the plain form of a sealed key of `bucket`, as in the Trust's reports.
     pub async fn open_sealed_key(&self, bucket: &str, sealed_key: &str) -> Result<String> {
         let form = self.0.translator.get_form(bucket).await?;

@@ -5,6 +5,7 @@
 //! delay beyond `FENCE_TOLERANCE`. The catalog refuses a mutation that would discard a later one.
 
 use crate::admission::is_delaying_own_tenant;
+use crate::inline_task::InlineTask;
 use crate::lease::Lease;
 use crate::requester::{build_signature, check_requester, get_arrival_interval, record_date};
 use crate::{Client, ClientError, Result};
@@ -15,6 +16,7 @@ use coravel_protocol::ticket::{
     FENCE_TOLERANCE, TicketGrant, TicketOrder, TicketScope, TicketTime, uses_tickets,
 };
 use coravel_rpc::{CatalogError, Commit, HeldTicket};
+use coravel_transport::batch_writes;
 use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
@@ -22,7 +24,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
-use tokio_util::task::AbortOnDropHandle;
 
 /// Far below `TICKET_TIMEOUT`, because the ticket is not renewed meanwhile.
 const FENCE_SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -48,7 +49,7 @@ type AcquisitionResult = Result<(Arc<HeldTicket>, TicketOrder, Option<KeyForm>),
 /// A task of its own receives the ticket, so that the requester's work does not move the fence.
 struct Acquisition {
     result: Shared<oneshot::Receiver<AcquisitionResult>>,
-    _task: AbortOnDropHandle<()>,
+    _task: InlineTask,
 }
 
 /// A ticket that was issued while its requester was connected.
@@ -118,9 +119,12 @@ impl Acquisition {
                 held.renew_periodically().await;
             }
         };
+        let task = InlineTask::spawn(task);
+        // The request leaves now, so its round trip overlaps what the requester computes next.
+        batch_writes(|| task.poll_now());
         Self {
             result: receiver.shared(),
-            _task: AbortOnDropHandle::new(tokio::spawn(task)),
+            _task: task,
         }
     }
 }

@@ -206,11 +206,10 @@ impl<const SLOT_MASK: usize> DecodeKernel<'_, SLOT_MASK> {
                     let delay = delays[row][other];
                     if other != row {
                         symbol = symbol
-                            ^ match delay <= history_length {
-                                true => history[other][delay.min(MAX_HISTORY_LENGTH)],
-                                false => {
-                                    V::load_symbol(&window[lookback - lags[other] - delay][other])
-                                }
+                            ^ if delay <= history_length {
+                                history[other][delay.min(MAX_HISTORY_LENGTH)]
+                            } else {
+                                V::load_symbol(&window[lookback - lags[other] - delay][other])
                             };
                     }
                 });

@@ -127,6 +127,7 @@ mod tests {
     use coravel_protocol::names::KeyKind;
     use coravel_types::NameKeyId;
     use std::collections::BTreeSet;
+    use std::os::unix::fs::FileExt;
 
     const ID: NameKeyId = NameKeyId([1; 16]);
     const KEY: &str = "patient-4711/scan";
@@ -207,6 +208,16 @@ mod tests {
     /// A backup of a running gateway can mix pages of different times, which all pass authentication.
     #[tokio::test]
     async fn file_with_an_outdated_page_is_replaced_or_complete() {
+        check_outdated_pages(false).await;
+    }
+
+    /// A disk that loses a write returns the page's previous content.
+    #[tokio::test]
+    async fn page_that_reverts_in_an_open_file_hides_no_key() {
+        check_outdated_pages(true).await;
+    }
+
+    async fn check_outdated_pages(is_open: bool) {
         const BATCH_KEY_COUNT: u64 = 200;
         const BATCH_COUNT: u64 = 4;
         let (directory, keyring) = (tempfile::tempdir().unwrap(), Keyring::generate());
@@ -241,21 +252,29 @@ mod tests {
             }
             Ok(true)
         };
-        let check_file = async |bytes: &[u8]| {
-            std::fs::write(&path, bytes).unwrap();
-            let database = open_database(&path, &keyring);
-            database.run_job(check_index).await.unwrap()
-        };
         let (latest, mut replacement_count) = (copies.pop().unwrap(), 0);
-        assert!(check_file(&latest).await);
+        let check_file = async |start: usize, block: &[u8]| {
+            std::fs::write(&path, &latest).unwrap();
+            let database = open_database(&path, &keyring);
+            if is_open {
+                database.run_job(|_| Ok(())).await.unwrap();
+            }
+            let file = std::fs::File::options().write(true).open(&path).unwrap();
+            file.write_all_at(block, start as u64).unwrap();
+            match database.run_job(check_index).await {
+                Err(error) if is_open && error.to_string().contains("has changed on disk") => {
+                    database.run_job(check_index).await.unwrap()
+                }
+                result => result.unwrap(),
+            }
+        };
+        assert!(check_file(0, &[]).await);
         for copy in copies {
             for start in (HEADER_SIZE..copy.len().min(latest.len())).step_by(BLOCK_SIZE) {
                 let range = start..start + BLOCK_SIZE;
                 let old_block = &copy[range.clone()];
-                if old_block != [0; BLOCK_SIZE] && old_block != &latest[range.clone()] {
-                    let mut bytes = latest.clone();
-                    bytes[range].copy_from_slice(old_block);
-                    replacement_count += usize::from(!check_file(&bytes).await);
+                if old_block != [0; BLOCK_SIZE] && old_block != &latest[range] {
+                    replacement_count += usize::from(!check_file(start, old_block).await);
                 }
             }
         }

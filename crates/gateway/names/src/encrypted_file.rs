@@ -2,13 +2,18 @@
 //!
 //! The header holds a random key, sealed by the keyring. Each page follows as a random nonce and
 //! an AES-256-GCM-SIV ciphertext that is bound to its index. A torn write fails authentication.
+//!
+//! An older copy of a page passes authentication. redb's checksums detect it when the file is
+//! opened, which reads every page in use. After that, each page must keep its last known nonce.
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use coravel_segment::{Keyring, open_document, seal_document};
 use coravel_types::HospitalId;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use redb::{BackendError, StorageBackend};
 use std::fs::File;
 use std::io::{self, Error};
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
@@ -26,6 +31,13 @@ type Block = [u8; BLOCK_SIZE];
 pub(crate) struct EncryptedFile {
     file: File,
     key: LessSafeKey,
+    /// By page index, from the last write or else the first read. They take 0.2% of the file's size.
+    nonce_prefixes: Mutex<Vec<Option<NonZeroU64>>>,
+}
+
+fn get_nonce_prefix(block: &Block) -> NonZeroU64 {
+    let prefix = u64::from_le_bytes(std::array::from_fn(|index| block[index]));
+    NonZeroU64::new(prefix).unwrap_or(NonZeroU64::MIN)
 }
 
 fn compute_block_offset(index: u64) -> u64 {
@@ -73,7 +85,18 @@ impl EncryptedFile {
         let secret = open_document(keyring, KEY_LABEL, &hospital, sealed).map_err(Error::other)?;
         let key = UnboundKey::new(&AES_256_GCM_SIV, &Zeroizing::new(secret));
         let key = LessSafeKey::new(key.map_err(Error::other)?);
-        Ok(Self { file, key })
+        Ok(Self {
+            file,
+            key,
+            nonce_prefixes: Mutex::default(),
+        })
+    }
+
+    fn lock_nonce_prefix(&self, index: u64) -> MappedMutexGuard<'_, Option<NonZeroU64>> {
+        MutexGuard::map(self.nonce_prefixes.lock(), |prefixes| {
+            prefixes.resize(prefixes.len().max(index as usize + 1), None);
+            &mut prefixes[index as usize]
+        })
     }
 
     fn read_block(&self, index: u64) -> io::Result<Block> {
@@ -84,6 +107,10 @@ impl EncryptedFile {
     }
 
     fn open_block<'a>(&self, index: u64, block: &'a mut Block) -> io::Result<&'a mut [u8]> {
+        let prefix = get_nonce_prefix(block);
+        if *self.lock_nonce_prefix(index).get_or_insert(prefix) != prefix {
+            return Err(Error::other(format!("page {index} has changed on disk")));
+        }
         let (nonce, ciphertext) = block.split_at_mut(NONCE_LEN);
         let nonce = Nonce::try_assume_unique_for_key(nonce).map_err(Error::other)?;
         self.key
@@ -113,6 +140,7 @@ impl StorageBackend for EncryptedFile {
 
     fn set_len(&self, size: u64) -> Result<(), BackendError> {
         let block_count = size.div_ceil(PAGE_SIZE as u64);
+        self.nonce_prefixes.lock().truncate(block_count as usize);
         Ok(self.file.set_len(compute_block_offset(block_count))?)
     }
 
@@ -125,7 +153,7 @@ impl StorageBackend for EncryptedFile {
             let mut block = [0; BLOCK_SIZE];
             if range.len() < PAGE_SIZE {
                 block = self.read_block(index)?;
-                if block != [0; BLOCK_SIZE] {
+                if block != [0; BLOCK_SIZE] || self.lock_nonce_prefix(index).is_some() {
                     self.open_block(index, &mut block)?;
                 }
             }
@@ -140,6 +168,7 @@ impl StorageBackend for EncryptedFile {
             tag.copy_from_slice(result.map_err(Error::other)?.as_ref());
             self.file
                 .write_all_at(&block, compute_block_offset(index))?;
+            *self.lock_nonce_prefix(index) = Some(get_nonce_prefix(&block));
         }
         Ok(())
     }

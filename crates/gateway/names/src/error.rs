@@ -13,8 +13,8 @@ pub enum NameError {
     Catalog(#[from] CatalogError),
     #[error(transparent)]
     Unauthentic(#[from] SealError),
-    #[error("the gateway is still building the name index of the bucket")]
-    IndexLoading,
+    #[error("the name index is not updated, because this process is shutting down")]
+    ShuttingDown,
     #[error("the name index has failed, and is being replaced: {reason}")]
     IndexFailed { reason: String },
 }

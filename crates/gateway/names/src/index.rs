@@ -14,8 +14,11 @@ use redb::{
 use std::time::{Duration, Instant};
 
 type RawBytes = &'static [u8];
+/// The kind in one byte, then the key.
+pub(crate) type RowKey = Vec<u8>;
 
-const CACHE_SIZE: usize = 64 << 20;
+/// Tests have no cache, so that each of their reads reaches the file.
+const CACHE_SIZE: usize = if cfg!(test) { 0 } else { 64 << 20 };
 /// redb reuses freed pages only after a durable commit.
 const MAX_FLUSH_DELAY: Duration = Duration::from_secs(10);
 /// Name key ID to `IndexState`.
@@ -25,7 +28,7 @@ const STATES: TableDefinition<[u8; 16], RawBytes> = TableDefinition::new("states
 pub(crate) struct IndexState {
     #[n(0)]
     pub cursor: FeedCursor,
-    /// The kind and the sealed key after which the first scan continues. `None` once it is complete.
+    /// `None` once the index is complete. Only release 0.9 continues a scan, after this kind and key.
     #[n(1)]
     pub scan: Option<(KeyKind, String)>,
 }
@@ -39,15 +42,27 @@ pub(crate) struct Indexes {
 /// One index at one time.
 pub(crate) struct IndexReader {
     pub state: IndexState,
-    /// The kind in one byte, then the key.
     keys: ReadOnlyTable<RawBytes, ()>,
 }
 
-fn define_key_table(name: &str) -> TableDefinition<'_, RawBytes, ()> {
+pub(crate) fn name_key_table(id: NameKeyId) -> String {
+    id.to_string()
+}
+
+pub(crate) fn name_run_table(id: NameKeyId) -> String {
+    format!("{id} runs")
+}
+
+pub(crate) fn define_key_table(name: &str) -> TableDefinition<'_, RawBytes, ()> {
     TableDefinition::new(name)
 }
 
-fn build_row_key(kind: KeyKind, key: &[u8]) -> Vec<u8> {
+/// The indexes of a run and of one of its chunks, to the chunk's keys. Empty in a complete index.
+pub(crate) fn define_run_table(name: &str) -> TableDefinition<'_, (u32, u32), Vec<RawBytes>> {
+    TableDefinition::new(name)
+}
+
+pub(crate) fn build_row_key(kind: KeyKind, key: &[u8]) -> RowKey {
     [&[kind as u8], key].concat()
 }
 
@@ -99,18 +114,18 @@ impl Indexes {
         let Some(state) = read_state(&transaction.open_table(STATES)?, id)? else {
             return Ok(None);
         };
-        let keys = transaction.open_table(define_key_table(&id.to_string()))?;
+        let keys = transaction.open_table(define_key_table(&name_key_table(id)))?;
         Ok(Some(IndexReader { state, keys }))
     }
 
-    /// Sets whether each of `keys` has a row of a kind, and then `state`. Returns false and changes
-    /// nothing unless the index has `expected_state`, so no update replaces a later one.
-    pub fn update_index<'a>(
+    /// Calls `write_tables` and sets `state`, in one transaction. Returns false and changes nothing
+    /// unless the index has `expected_state`, so no update replaces a later one.
+    pub fn write_index(
         &self,
         id: NameKeyId,
         expected_state: Option<&IndexState>,
         state: &IndexState,
-        keys: impl IntoIterator<Item = (&'a str, KeyKind, bool)>,
+        write_tables: impl FnOnce(&WriteTransaction) -> Result<(), Error>,
     ) -> Result<bool, Error> {
         let transaction = self.database.begin_write()?;
         {
@@ -119,7 +134,22 @@ impl Indexes {
                 return Ok(false);
             }
             states.insert(id.0, &*tagged::encode_value(state))?;
-            let mut table = transaction.open_table(define_key_table(&id.to_string()))?;
+        }
+        write_tables(&transaction)?;
+        self.commit_transaction(transaction, false)?;
+        Ok(true)
+    }
+
+    /// Sets whether each of `keys` has a row of a kind, as `write_index` does.
+    pub fn update_index<'a>(
+        &self,
+        id: NameKeyId,
+        expected_state: Option<&IndexState>,
+        state: &IndexState,
+        keys: impl IntoIterator<Item = (&'a str, KeyKind, bool)>,
+    ) -> Result<bool, Error> {
+        self.write_index(id, expected_state, state, |transaction| {
+            let mut table = transaction.open_table(define_key_table(&name_key_table(id)))?;
             for (key, kind, is_present) in keys {
                 let row_key = build_row_key(kind, key.as_bytes());
                 if is_present {
@@ -128,15 +158,15 @@ impl Indexes {
                     table.remove(&*row_key)?;
                 }
             }
-        }
-        self.commit_transaction(transaction, false)?;
-        Ok(true)
+            Ok(())
+        })
     }
 
     pub fn remove_index(&self, id: NameKeyId) -> Result<(), Error> {
         let transaction = self.database.begin_write()?;
         transaction.open_table(STATES)?.remove(id.0)?;
-        transaction.delete_table(define_key_table(&id.to_string()))?;
+        transaction.delete_table(define_key_table(&name_key_table(id)))?;
+        transaction.delete_table(define_run_table(&name_run_table(id)))?;
         self.commit_transaction(transaction, true)
     }
 

@@ -1,29 +1,23 @@
 //! Builds the index of a sealed bucket by a scan, and keeps it current from the bucket's feed.
 
 use crate::database::IndexDatabase;
-use crate::index::{IndexState, Indexes};
+use crate::index::{IndexState, Indexes, RowKey, build_row_key};
+use crate::scanner::{ScanPage, Scanner};
+use crate::sorter::Sorter;
 use crate::translator::SealedBucket;
 use crate::{NameError, Result};
 use coravel_protocol::command::Refusal;
-use coravel_protocol::names::{FeedCursor, KeyBatch, KeyKind, KeyScan, MAX_READ_KEY_COUNT};
-use coravel_protocol::query::{ReadSealedKeys, ScanSealedKeys};
+use coravel_protocol::names::{FeedCursor, KeyBatch, KeyKind, MAX_READ_KEY_COUNT};
+use coravel_protocol::query::ReadSealedKeys;
 use coravel_rpc::CatalogClient;
 use coravel_types::NameKeyId;
 use futures::FutureExt;
-use futures::future::Shared;
+use futures::future::{Shared, try_join_all};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
-
-/// A scan yields keys in random order. So many bytes of them are sorted and inserted together,
-/// because each insertion of a few would rewrite as many pages as keys.
-const SCAN_BUFFER_SIZE: usize = 64 << 20;
-/// What a buffered key occupies besides its text.
-const BUFFER_ENTRY_SIZE: usize = 40;
-/// Bounds the time for which a scan delays the updates of other buckets.
-const TRANSACTION_KEY_COUNT: usize = 16_384;
 
 pub(crate) struct Indexer {
     pub database: Arc<IndexDatabase>,
@@ -41,6 +35,11 @@ impl SealedBucket {
         result
             .inspect_err(|error| tracing::warn!(%error, %name_key_id, "a sealed key is not listed"))
             .ok()
+    }
+
+    fn open_page(&self, (kind, sealed_keys): ScanPage) -> Vec<RowKey> {
+        let keys = sealed_keys.iter().filter_map(|key| self.open_key(key));
+        Vec::from_iter(keys.map(|key| build_row_key(kind, key.as_bytes())))
     }
 
     /// Makes the keys of `batch` plain, and applies it to the index if that is still in `state`.
@@ -128,7 +127,7 @@ impl Indexer {
             .entry(id)
             .or_insert_with(start_update)
             .clone();
-        result.await.unwrap_or(Err(NameError::IndexLoading))
+        result.await.unwrap_or(Err(NameError::ShuttingDown))
     }
 
     async fn run_update(&self, bucket: &Arc<SealedBucket>) -> Result<()> {
@@ -153,93 +152,79 @@ impl Indexer {
         let id = bucket.name_key.get_id();
         let read_state =
             move |indexes: &Indexes| Ok(indexes.open_reader(id)?.map(|reader| reader.state));
-        let Some(state) = self.database.run_job(read_state).await? else {
-            return self.continue_scan(bucket, None).await.map(|()| false);
+        let state = self.database.run_job(read_state).await?;
+        let Some(state) = state.filter(|state| state.scan.is_none()) else {
+            return self.build_index(bucket).await.map(|()| false);
         };
         let query = bucket.build_read_query(state.cursor);
         let mut batch = self.catalog.run_query(query).await?;
-        let (is_current, is_complete) = (!batch.has_more_changes, state.scan.is_none());
-        let owned_bucket = bucket.clone();
-        let apply_batch = move |indexes: &Indexes| {
-            owned_bucket.apply_batch(indexes, &state, &mut batch, &[])?;
-            read_state(indexes)
-        };
-        let state = self.database.run_job(apply_batch).await?;
-        if is_current && !is_complete {
-            self.continue_scan(bucket, state).await?;
-        }
-        Ok(is_current && is_complete)
+        let (is_current, bucket) = (!batch.has_more_changes, bucket.clone());
+        let apply_batch =
+            move |indexes: &Indexes| bucket.apply_batch(indexes, &state, &mut batch, &[]);
+        self.database.run_job(apply_batch).await?;
+        Ok(is_current)
     }
 
-    /// Adds one buffer of keys of one kind. The cursor precedes the scan, so the feed has every key
-    /// that it misses.
-    async fn continue_scan(
-        &self,
-        bucket: &Arc<SealedBucket>,
-        state: Option<IndexState>,
-    ) -> Result<()> {
-        let id = bucket.name_key.get_id();
-        let scan = state.as_ref().and_then(|state| state.scan.clone());
-        let (kind, mut start_after) = scan.unwrap_or((KeyKind::ALL[0], String::new()));
-        let scan_keys = |cursor, start_after| {
-            self.catalog.run_query(ScanSealedKeys {
-                bucket: bucket.bucket.clone(),
-                name_key_id: id,
-                cursor,
-                kind,
-                start_after,
-            })
+    /// Replaces the index by the result of a scan. Leaves none if the database is replaced meanwhile.
+    async fn build_index(&self, bucket: &Arc<SealedBucket>) -> Result<()> {
+        let (id, mut scanner) = (bucket.name_key.get_id(), Scanner::new());
+        let mut pages = scanner.read_pages(&self.catalog, bucket).await?;
+        let get_cursor = |scanner: &Scanner| scanner.cursor.expect("the first round sets it");
+        let first_state = IndexState {
+            cursor: get_cursor(&scanner),
+            scan: Some((KeyKind::ALL[0], String::new())),
         };
-        let first_cursor = state.as_ref().map(|state| state.cursor);
-        let mut page = scan_keys(first_cursor, start_after.clone()).await?;
-        let first_state = state.clone().unwrap_or_else(|| IndexState {
-            cursor: page.cursor,
-            scan: Some((kind, String::new())),
-        });
-        let (mut buffer, mut buffer_size) = (Vec::new(), 0);
-        let last_state = loop {
-            let KeyScan { cursor, keys } = page;
-            let Some(last_key) = keys.last() else {
-                let next_kind = KeyKind::ALL.get(kind as usize + 1);
-                let scan = next_kind.map(|&kind| (kind, String::new()));
-                break IndexState { cursor, scan };
-            };
-            start_after.clone_from(last_key);
-            let bucket = bucket.clone();
-            let open_keys = move |_: &Indexes| {
-                Ok(Vec::from_iter(
-                    keys.iter().filter_map(|key| bucket.open_key(key)),
-                ))
-            };
-            let (keys, next_page) = tokio::join!(
-                self.database.run_job(open_keys),
-                scan_keys(Some(cursor), start_after.clone())
+        let state = first_state.clone();
+        let create_index = move |indexes: &Indexes| {
+            if indexes.open_reader(id)?.is_some() {
+                indexes.remove_index(id)?;
+            }
+            indexes.update_index(id, None, &state, [])?;
+            Ok(Sorter::new(id, state))
+        };
+        let mut sorter = self.database.run_job(create_index).await?;
+        while !pages.is_empty() {
+            // After `try_join!`, a job of this build could add a run to the next one.
+            let (result, next_pages) = tokio::join!(
+                self.add_pages(bucket, sorter, pages),
+                scanner.read_pages(&self.catalog, bucket)
             );
-            let keys = keys?;
-            buffer_size += keys
-                .iter()
-                .map(|key| key.capacity() + BUFFER_ENTRY_SIZE)
-                .sum::<usize>();
-            buffer.extend(keys);
-            match next_page {
-                Ok(next_page) if buffer_size < SCAN_BUFFER_SIZE => page = next_page,
-                // The progress is kept. The next query meets any error again.
-                _ => {
-                    let scan = Some((kind, start_after));
-                    break IndexState { cursor, scan };
-                }
-            }
+            let Some(next_sorter) = result? else {
+                return Ok(());
+            };
+            (sorter, pages) = (next_sorter, next_pages?);
+        }
+        let mut sorter = Some(sorter);
+        while let Some(mut owned) = sorter {
+            let merge_keys =
+                move |indexes: &Indexes| Ok(owned.merge_keys(indexes)?.then_some(owned));
+            sorter = self.database.run_job(merge_keys).await?;
+        }
+        let state = IndexState {
+            cursor: get_cursor(&scanner),
+            scan: None,
         };
-        let insert_keys = move |indexes: &Indexes| {
-            buffer.sort_unstable();
-            indexes.update_index(id, state.as_ref(), &first_state, [])?;
-            for keys in buffer.chunks(TRANSACTION_KEY_COUNT) {
-                let rows = keys.iter().map(|key| (&**key, kind, true));
-                indexes.update_index(id, Some(&first_state), &first_state, rows)?;
-            }
-            indexes.update_index(id, Some(&first_state), &last_state, [])?;
+        let complete_index = move |indexes: &Indexes| {
+            indexes.update_index(id, Some(&first_state), &state, [])?;
             indexes.flush_updates()
         };
-        self.database.run_job(insert_keys).await
+        self.database.run_job(complete_index).await
+    }
+
+    /// Returns `None` if the index has been removed.
+    async fn add_pages(
+        &self,
+        bucket: &Arc<SealedBucket>,
+        mut sorter: Sorter,
+        pages: Vec<ScanPage>,
+    ) -> Result<Option<Sorter>> {
+        let jobs = pages.into_iter().map(|page| {
+            let bucket = bucket.clone();
+            self.database.run_job(move |_| Ok(bucket.open_page(page)))
+        });
+        let keys = Vec::from_iter(try_join_all(jobs).await?.into_iter().flatten());
+        let add_keys =
+            move |indexes: &Indexes| Ok(sorter.add_keys(indexes, keys)?.then_some(sorter));
+        self.database.run_job(add_keys).await
     }
 }

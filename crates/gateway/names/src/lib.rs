@@ -1,4 +1,4 @@
-//! Sealed object keys (docs/sealed-names.md).
+//! Sealed object keys (docs/guides/sealed-names.md).
 //!
 //! The [`Translator`] replaces the plain keys of a request with those that the catalog stores. The
 //! [`Lister`] lists a sealed bucket in the order of its plain keys, from an index at the gateway.
@@ -11,6 +11,8 @@ mod indexer;
 mod lister;
 mod maintenance;
 mod page;
+mod scanner;
+mod sorter;
 mod translator;
 
 pub use error::{NameError, Result};

@@ -14,14 +14,12 @@ use coravel_rpc::CatalogError;
 use coravel_types::tagged::Tagged;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
-use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 /// A larger page is truncated at this count, which is below `MAX_READ_KEY_COUNT`.
 const MAX_PAGE_COUNT: u16 = 8000;
-/// Below the read timeout of S3 clients, 60 s.
-const LISTING_TIMEOUT: Duration = Duration::from_secs(45);
+/// A database is replaced by a new file and then by memory, so further failures would repeat.
+const MAX_INDEX_FAILURE_COUNT: usize = 4;
 /// After so many reads, a page may end early where keys keep changing.
 const FULL_PAGE_READ_COUNT: usize = 3;
 /// An index that is further behind is updated first, by one task for all listings. A listing that
@@ -74,6 +72,7 @@ impl Lister {
     }
 
     /// Returns the response to `query`, a listing with plain keys. Only a plain bucket's is sent.
+    /// A sealed bucket's waits for the index, without a timeout.
     pub async fn list_page<T: ListedEntry, Q: TypedQuery<Response = ListPage<T>>>(
         &self,
         query: Q,
@@ -123,8 +122,7 @@ impl Lister {
             ..range.clone()
         };
         let request = Arc::new(PageRequest { range, kind });
-        let result = timeout(LISTING_TIMEOUT, self.read_full_page(bucket, &request)).await;
-        let (page, date_unix_ms) = result.map_err(|_| NameError::IndexLoading)??;
+        let (page, date_unix_ms) = self.read_full_page(bucket, &request).await?;
         let entries = page
             .entries
             .into_iter()
@@ -144,7 +142,7 @@ impl Lister {
         bucket: &Arc<SealedBucket>,
         request: &Arc<PageRequest>,
     ) -> Result<(Page, Option<u64>)> {
-        let (mut read_count, mut is_updated) = (0, false);
+        let (mut read_count, mut failure_count, mut is_updated) = (0, 0, false);
         loop {
             let result = match self.read_page(bucket, request, is_updated).await {
                 Ok(Some((MergedPage { page, is_complete }, date_unix_ms))) => {
@@ -155,13 +153,15 @@ impl Lister {
                     }
                     continue;
                 }
-                Ok(None) | Err(NameError::IndexFailed { .. }) => {
-                    self.indexer.update_index(bucket).await
-                }
+                Ok(None) => self.indexer.update_index(bucket).await,
+                Err(error @ NameError::IndexFailed { .. }) => Err(error),
                 Err(error) => return Err(error),
             };
             match result {
-                Ok(()) | Err(NameError::IndexFailed { .. }) => is_updated = true,
+                Ok(()) => is_updated = true,
+                Err(NameError::IndexFailed { .. }) if failure_count < MAX_INDEX_FAILURE_COUNT => {
+                    failure_count += 1;
+                }
                 // The update may have started before this request, so the bucket is read again.
                 Err(error) if error.get_refusal() == Some(&Refusal::NoSuchBucket) => {
                     return Err(Refusal::WrongKeyForm.into());

@@ -170,6 +170,12 @@ impl Translator {
         forms.retain(|bucket, form| ids.get(bucket) == Some(&form.get_name_key_id()));
     }
 
+    /// Returns whether this process has used `bucket` and found it sealed.
+    pub fn is_known_sealed(&self, bucket: &str) -> bool {
+        let forms = self.forms.read();
+        forms.get(bucket).is_some_and(|form| form.0.is_some())
+    }
+
     pub(crate) fn has_sealed_form(&self) -> bool {
         self.forms.read().values().any(|form| form.0.is_some())
     }

@@ -196,7 +196,8 @@ impl AuditEntry {
 
     /// Call before the record is written. Puts a timeout of the response into the record.
     pub fn record_timeout(&mut self) {
-        let has_timed_out = |it: &mut WaitingResponse| it.is_decided.load(Ordering::Relaxed);
+        let has_timed_out =
+            |response: &mut WaitingResponse| response.is_decided.load(Ordering::Relaxed);
         if let Some(response) = self.waiting_response.take_if(has_timed_out) {
             self.record.record_failure(response.failure);
         }

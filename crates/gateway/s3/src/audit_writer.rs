@@ -176,7 +176,7 @@ impl AuditWriter {
             write_count += 1;
             if append_result.is_err()
                 || write_count == MAX_WRITE_COUNT
-                || self.is_rotated().is_ok_and(|it| !it)
+                || self.is_rotated().is_ok_and(|is_rotated| !is_rotated)
             {
                 return append_result.and(self.sync_lines());
             }
@@ -241,7 +241,7 @@ impl AuditWriter {
             && self
                 .file
                 .metadata()
-                .is_ok_and(|it| it.len() == offset + size as u64)
+                .is_ok_and(|metadata| metadata.len() == offset + size as u64)
         {
             let _ = self.file.set_len(offset);
         }
@@ -258,7 +258,12 @@ impl AuditWriter {
 
     /// Empties `unsynced_lines`. On failure, they return to `unwritten_lines`.
     fn sync_lines(&mut self) -> io::Result<()> {
-        if !self.unsynced_lines.is_empty() && !self.file.metadata().is_ok_and(|it| !it.is_file()) {
+        if !self.unsynced_lines.is_empty()
+            && !self
+                .file
+                .metadata()
+                .is_ok_and(|metadata| !metadata.is_file())
+        {
             // After a failure the kernel marks the pages as clean, so another sync would prove nothing.
             (self.sync_file)(&self.file).inspect_err(|_| self.revert_unsynced_lines())?;
         }

@@ -2,6 +2,7 @@
 
 use crate::GatewayError;
 use coravel_client::ClientConfig;
+use coravel_pki::ClusterPurpose;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -28,9 +29,9 @@ pub struct GatewayConfig {
     /// key, an address and their software, but not a clock, need `false`.
     #[serde(default = "get_true", skip_serializing_if = "bool::clone")]
     pub check_signed_dates: bool,
-    /// Gives a new bucket sealed names unless its request selects plain ones. It is off because a
-    /// gateway without the index of a very large sealed bucket cannot list it for minutes; turn it
-    /// on if keys identify patients (journal/sealed-names.md).
+    /// Gives a new bucket sealed names unless its request selects plain ones. It is off because
+    /// programs that take keys from the Trust's `status` would get sealed ones; turn it on if keys
+    /// identify patients (journal/sealed-names.md).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub seal_new_buckets: bool,
     /// The region that responses report. Signatures for any region are accepted.
@@ -60,32 +61,18 @@ pub struct LifecycleConfig {
     #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     pub interval: Option<Duration>,
     /// Replaces the 24 hours of a rule's day, so that rules can be tried out in seconds. It applies
-    /// to every bucket, so only a cluster on loopback accepts it (journal/lifecycle.md).
+    /// to every bucket, so only a development cluster accepts it (journal/lifecycle.md).
     #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     pub test_day_duration: Option<Duration>,
 }
 
 impl LifecycleConfig {
     /// Any gateway can scan every bucket, so one with a short day would expire the hospital's data.
-    pub(crate) fn check_day_duration<'a>(
-        &self,
-        catalog_addresses: impl IntoIterator<Item = &'a String>,
-    ) -> Result<(), GatewayError> {
-        let is_loopback = |address: &str| {
-            let address = address.parse::<SocketAddr>();
-            address.is_ok_and(|address| address.ip().to_canonical().is_loopback())
-        };
-        match catalog_addresses
-            .into_iter()
-            .find(|address| !is_loopback(address))
-        {
-            Some(address) if self.test_day_duration.is_some() => {
-                Err(GatewayError::TestDayDuration {
-                    catalog_address: address.clone(),
-                })
-            }
-            _ => Ok(()),
+    pub(crate) fn check_day_duration(&self, purpose: ClusterPurpose) -> Result<(), GatewayError> {
+        if self.test_day_duration.is_some() && purpose != ClusterPurpose::Development {
+            return Err(GatewayError::TestDayDuration);
         }
+        Ok(())
     }
 
     fn is_default(&self) -> bool {
@@ -196,13 +183,16 @@ impl GatewayConfig {
     /// Without `data_dir`, the audit log's directory is the only one that is known to be writable.
     /// If the audit log is a device, the keyring's directory is used.
     pub(crate) fn get_data_directory(&self) -> PathBuf {
-        let file = match self.audit_log_file.starts_with("/dev")
+        let file = if self.audit_log_file.starts_with("/dev")
             && !self.audit_log_file.starts_with("/dev/shm")
         {
-            true => &self.keyring_file,
-            false => &self.audit_log_file,
+            &self.keyring_file
+        } else {
+            &self.audit_log_file
         };
-        (self.data_dir.clone()).unwrap_or_else(|| file.with_file_name("."))
+        self.data_dir
+            .clone()
+            .unwrap_or_else(|| file.with_file_name("."))
     }
 
     fn listens_on_loopback(&self) -> bool {

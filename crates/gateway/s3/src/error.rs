@@ -20,9 +20,9 @@ pub enum GatewayError {
     PlainHttp { listen_address: SocketAddr },
     #[error(
         "lifecycle.test_day_duration expires objects early, so it needs a cluster of `coravel dev up`, \
-         but the catalog address {catalog_address} is not a loopback IP address: remove the setting"
+         but the root certificate is not that of a development cluster: remove the setting"
     )]
-    TestDayDuration { catalog_address: String },
+    TestDayDuration,
     #[error("cannot listen on {listen_address}: {cause}")]
     Listen {
         listen_address: SocketAddr,

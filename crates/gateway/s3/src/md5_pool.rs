@@ -101,9 +101,10 @@ impl Engine {
 impl Queue {
     /// Returns the number of threads that may be busy, and the number of streams for each.
     fn get_limits(&self) -> (usize, usize) {
-        match self.stream_count < self.min_lane_count {
-            true => (self.min_lane_count, 1),
-            false => (self.stream_count.div_ceil(LANE_COUNT), LANE_COUNT),
+        if self.stream_count < self.min_lane_count {
+            (self.min_lane_count, 1)
+        } else {
+            (self.stream_count.div_ceil(LANE_COUNT), LANE_COUNT)
         }
     }
 
@@ -233,7 +234,9 @@ fn hash_step(engine: Engine, hashers: &mut [Md5State], chunks: &mut [Bytes]) {
         let inputs: [_; LANE_COUNT] =
             std::array::from_fn(|lane| &chunks[get_index(lane)][..step_size]);
         let width = lanes.len().next_multiple_of(NARROW_LANE_COUNT);
-        (engine.vector_code).update_many(&mut states[..width], &inputs[..width]);
+        engine
+            .vector_code
+            .update_many(&mut states[..width], &inputs[..width]);
         for (&index, state) in lanes.iter().zip(states) {
             hashers[index] = state;
             chunks[index].advance(step_size);

@@ -102,6 +102,7 @@ impl KeyringMetrics {
 
     pub fn record_keyring(&self, keyring: &Keyring) {
         self.key_count.set(keyring.list_keys().len() as i64);
-        (self.sealing_key_id).set(keyring.get_sealing_key_id().0.into());
+        self.sealing_key_id
+            .set(keyring.get_sealing_key_id().0.into());
     }
 }

@@ -15,7 +15,9 @@ const MAX_NAMED_NODE_COUNT: usize = 6;
 pub(crate) async fn track_problems(client: Client, audit_log: AuditLog, readiness: Readiness) {
     let mut all_reachable_at = Instant::now();
     loop {
-        let problem = (audit_log.reserve_record().is_none())
+        let problem = audit_log
+            .reserve_record()
+            .is_none()
             .then(|| "the audit log cannot be written, so every request is refused".to_owned());
         readiness.set_problem(ProblemKind::AuditLog, problem);
 
@@ -25,7 +27,9 @@ pub(crate) async fn track_problems(client: Client, audit_log: AuditLog, readines
         }
         let problem = (all_reachable_at.elapsed() > UNREACHABLE_DELAY).then(|| {
             let names = nodes.iter().take(MAX_NAMED_NODE_COUNT);
-            let names: Vec<_> = (names.map(|(id, address)| format!("{id} at {address}"))).collect();
+            let names: Vec<_> = names
+                .map(|(id, address)| format!("{id} at {address}"))
+                .collect();
             let (count, names) = (nodes.len(), names.join(", "));
             format!("cannot reach the advertised addresses of {count} nodes that are up: {names}")
         });

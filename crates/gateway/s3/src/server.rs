@@ -56,7 +56,12 @@ pub async fn run_gateway(
     config: GatewayConfig,
 ) -> Result<(), GatewayError> {
     config.check_transport_security()?;
-    (config.lifecycle).check_day_duration(context.catalog_addresses.values())?;
+    let purpose = context
+        .endpoint
+        .get_credentials()
+        .get_trust_anchor()
+        .get_purpose();
+    config.lifecycle.check_day_duration(purpose)?;
     let keyring = load_keyring(&config.keyring_file)?;
     check_keyring_backup(&keyring, &config.keyring_file)?;
     retain_freed_buffers();
@@ -80,8 +85,11 @@ pub async fn run_gateway(
     }
     let access_keys =
         AccessKeyCache::new(client.clone(), record.clone(), config.keyring_file.clone());
-    background_tasks
-        .spawn((record.clone()).maintain_record(client.clone(), context.metrics.clone()));
+    background_tasks.spawn(
+        record
+            .clone()
+            .maintain_record(client.clone(), context.metrics.clone()),
+    );
     let lifecycle_rules = Arc::<RuleCache>::default();
     let scheduler = Scheduler::new(
         &context,
@@ -141,7 +149,7 @@ pub async fn run_gateway(
     server.serve_connections(listener, executors).await;
     background_tasks.shutdown().await;
     client.shut_down().await;
-    let record_result = record.merge_facts(None).await;
+    let record_result = record.merge_state(None).await;
     audit_writer.wait_until_flushed().await?;
     record_result.map(drop)
 }

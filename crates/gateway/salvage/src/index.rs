@@ -86,7 +86,9 @@ impl<T: DeserializeOwned> Index<T> {
         Ok(open_range()
             .map_err(SalvageError::from_index)?
             .map_while(move |entry| match entry {
-                Ok((key, value)) => (key.value().starts_with(&prefix))
+                Ok((key, value)) => key
+                    .value()
+                    .starts_with(&prefix)
                     .then(|| Ok(postcard::from_bytes(value.value())?)),
                 Err(error) => Some(Err(SalvageError::from_index(error))),
             }))

@@ -2,7 +2,7 @@
 //!
 //! It needs no catalog, no network and no credentials, and only reads its inputs. Without the
 //! catalog it cannot know of a deletion or of a refused commit: where it finds several versions of
-//! a key, it writes each as a candidate. `docs/salvage.md` describes the output.
+//! a key, it writes each as a candidate. `docs/operations/salvage.md` describes the output.
 
 mod error;
 mod index;
@@ -55,9 +55,10 @@ impl SalvageSummary {
             + self.insufficient_segment_count
             + self.unauthenticated_segment_count
             + self.unreadable_path_count;
-        match self.restored_count > 0 && fault_count == 0 {
-            true => Ok(()),
-            false => Err(SalvageError::Incomplete(self.clone())),
+        if self.restored_count > 0 && fault_count == 0 {
+            Ok(())
+        } else {
+            Err(SalvageError::Incomplete(self.clone()))
         }
     }
 }
@@ -193,12 +194,13 @@ impl Restorer<'_> {
                 }
             }
         }
-        Ok(match size == record.size {
-            true => Ok(file),
-            false => Err(VersionFault::WrongSize {
+        Ok(if size == record.size {
+            Ok(file)
+        } else {
+            Err(VersionFault::WrongSize {
                 expected: record.size,
                 actual: size,
-            }),
+            })
         })
     }
 

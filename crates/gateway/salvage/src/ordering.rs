@@ -51,7 +51,8 @@ pub(crate) fn rank_records(
     let ties = std::iter::from_fn(move || remainder.split_off(..count_tied_records(remainder)?));
     (1..).zip(ties).flat_map(|(number, tie)| {
         let is_shared = tie.len() > 1;
-        tie.iter().map(move |it| (Rank { number, is_shared }, it))
+        tie.iter()
+            .map(move |record| (Rank { number, is_shared }, record))
     })
 }
 
@@ -62,7 +63,7 @@ pub(crate) fn rank_records(
 fn count_tied_records(records: &[RecoveryRecord]) -> Option<usize> {
     let first = records.first()?;
     let is_same_incarnation =
-        |it: &&RecoveryRecord| it.start_incarnation == first.start_incarnation;
+        |record: &&RecoveryRecord| record.start_incarnation == first.start_incarnation;
     let (mut count, mut min_unix_ms) = (1, u64::MAX);
     for (index, record) in records.iter().take_while(is_same_incarnation).enumerate() {
         if record.start_index == records[count - 1].start_index
@@ -70,7 +71,7 @@ fn count_tied_records(records: &[RecoveryRecord]) -> Option<usize> {
         {
             let added_times = records[count - 1..=index]
                 .iter()
-                .map(|it| it.modified_unix_ms);
+                .map(|record| record.modified_unix_ms);
             min_unix_ms = added_times.fold(min_unix_ms, u64::min);
             count = index + 1;
         }

@@ -110,9 +110,10 @@ impl OutputDirectory {
             &record.bucket,
             &record.key,
         ));
-        let name = match is_rank_shared {
-            true => format!("{hash}-{}", record.version),
-            false => hash.to_string(),
+        let name = if is_rank_shared {
+            format!("{hash}-{}", record.version)
+        } else {
+            hash.to_string()
         };
         let path = root.join(RENAMED_DIRECTORY).join(name);
         self.create_parent(&path)?;
@@ -146,14 +147,16 @@ impl OutputDirectory {
             headers: &record.attributes.metadata.headers,
             user_metadata: &record.attributes.metadata.user_metadata,
         };
-        (serde_json::to_writer(&mut self.report, &line).map_err(Into::into))
+        serde_json::to_writer(&mut self.report, &line)
+            .map_err(Into::into)
             .and_then(|()| self.report.write_all(b"\n"))
             .map_err(SalvageError::with_path(&self.path.join(REPORT_FILE_NAME)))
     }
 
     /// Makes the report and every name durable. A file's own `fsync` does not cover its name.
     pub fn finish(mut self) -> Result<(), SalvageError> {
-        (self.report.flush())
+        self.report
+            .flush()
             .and_then(|()| Ok(rustix::fs::syncfs(self.report.get_ref())?))
             .map_err(SalvageError::with_path(&self.path.join(REPORT_FILE_NAME)))
     }

@@ -31,7 +31,12 @@ struct BlockSource {
 
 impl BlockSource {
     fn count_slots(&self) -> usize {
-        SlotSet::from_iter(self.projections.iter().map(|it| it.get_header().slot)).count_slots()
+        SlotSet::from_iter(
+            self.projections
+                .iter()
+                .map(|projection| projection.get_header().slot),
+        )
+        .count_slots()
     }
 
     /// Returns the first success of `decode_subset` on checksummed blocks of four slots. Every copy
@@ -54,7 +59,8 @@ impl BlockSource {
             let others = blocks.iter().filter(|other| other.0 != block.0);
             for [first, second, third] in others.array_combinations().take(remaining_count) {
                 remaining_count -= 1;
-                let subset = [first, second, third, &block].map(|(slot, it)| (*slot, &it[..]));
+                let subset =
+                    [first, second, third, &block].map(|(slot, block)| (*slot, &block[..]));
                 if SlotSet::from_iter(subset.map(|(slot, _)| slot)).count_slots() == ROW_COUNT {
                     match decode_subset(subset) {
                         Ok(value) => return Ok(value),
@@ -69,7 +75,7 @@ impl BlockSource {
         }
         let shortage = VersionFault::TooFewProjections {
             segment: self.segment,
-            slot_count: SlotSet::from_iter(blocks.iter().map(|it| it.0)).count_slots(),
+            slot_count: SlotSet::from_iter(blocks.iter().map(|block| block.0)).count_slots(),
         };
         Err(last_error.map_or(shortage, VersionFault::from))
     }
@@ -80,7 +86,10 @@ impl OpenSegment {
     pub fn open(keyring: &Keyring, files: &SegmentFiles) -> Result<Self, VersionFault> {
         let segment = files.segment;
         let open_projection = |location| OfflineProjection::open(location).ok();
-        let sources = (files.locations.iter().filter_map(open_projection))
+        let sources = files
+            .locations
+            .iter()
+            .filter_map(open_projection)
             .into_group_map_by(|projection| projection.get_header().geometry)
             .into_iter()
             .map(|(geometry, projections)| {
@@ -93,9 +102,11 @@ impl OpenSegment {
                 )
             });
         let mut first_fault = None;
-        for (geometry, blocks) in sources.sorted_by_key(|(_, it)| Reverse(it.count_slots())) {
-            let result =
-                blocks.try_subsets(0, |it| SegmentDecoder::new(keyring, segment, geometry, &it));
+        for (geometry, blocks) in sources.sorted_by_key(|(_, blocks)| Reverse(blocks.count_slots()))
+        {
+            let result = blocks.try_subsets(0, |subset| {
+                SegmentDecoder::new(keyring, segment, geometry, &subset)
+            });
             match result {
                 Ok(decoder) => return Ok(Self { blocks, decoder }),
                 Err(fault) => first_fault = first_fault.or(Some(fault)),
@@ -109,7 +120,8 @@ impl OpenSegment {
 
     pub fn read_record(&self) -> Result<RecoveryRecord, VersionFault> {
         let stripe_index = self.decoder.get_geometry().get_record_stripe();
-        (self.blocks).try_subsets(stripe_index, |subset| self.decoder.decode_record(&subset))
+        self.blocks
+            .try_subsets(stripe_index, |subset| self.decoder.decode_record(&subset))
     }
 
     /// Yields the segment's first `data_size` bytes, one authenticated stripe at a time.

@@ -49,7 +49,10 @@ impl SegmentCipher {
         geometry: Geometry,
         key_stripe: &KeyStripe,
     ) -> Result<Self, SegmentError> {
-        (keyring.keys.iter().rev())
+        keyring
+            .keys
+            .iter()
+            .rev()
             .map(|key| Self::derive_key(key, segment, geometry, key_stripe.clone()))
             .find(|(_, tag)| verify_slices_are_equal(tag, &key_stripe[RANDOM_SIZE..]).is_ok())
             .map(|(cipher, _)| cipher)
@@ -97,7 +100,8 @@ impl SegmentCipher {
             return self.seal_stripe(stripe_index, &padded, grid);
         };
         let nonce = compute_nonce(stripe_index);
-        (self.key).seal_into(nonce, &self.associated_data, plaintext, padding, grid);
+        self.key
+            .seal_into(nonce, &self.associated_data, plaintext, padding, grid);
     }
 
     /// Decrypts `grid` in place and returns the size of the plaintext with its padding.

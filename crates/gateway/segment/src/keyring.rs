@@ -163,7 +163,7 @@ impl Keyring {
 
     /// Returns whether this keyring has every key of `older` under the same ID.
     pub fn includes_keyring(&self, older: &Self) -> bool {
-        (older.keys.iter()).all(|key| {
+        older.keys.iter().all(|key| {
             self.find_key(key.id)
                 .is_some_and(|own| own.secret == key.secret)
         })
@@ -182,7 +182,10 @@ impl Keyring {
         let mut secret = Box::new(Zeroizing::new([0; KEY_SIZE]));
         crate::fill_random(secret.as_mut_slice());
         // A merge orders keys by this time, so it must increase even if the clock went back.
-        let min_unix_ms = (self.keys.last()).map_or(0, |key| key.created_unix_ms.saturating_add(1));
+        let min_unix_ms = self
+            .keys
+            .last()
+            .map_or(0, |key| key.created_unix_ms.saturating_add(1));
         self.keys.push(HospitalKey {
             id,
             created_unix_ms: min_unix_ms.max(read_wall_clock_ms()),

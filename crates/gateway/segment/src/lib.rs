@@ -1,7 +1,7 @@
 //! The segment cipher, the hospital keyring and sealed metadata.
 //!
 //! Only gateways link this crate (I1). It performs no I/O except on the keyring file. The formats
-//! are specified in `docs/format.md`.
+//! are specified in `docs/reference/format.md`.
 
 mod attributes;
 mod cipher;

@@ -11,7 +11,7 @@ use crate::rate_limiter::RateLimiter;
 use crate::target::{Attempt, commit_ranges, read_stored_stripe};
 use coravel_protocol::node::BatchRequest;
 use coravel_rpc::NodeClient;
-use coravel_runtime::{CpuDemand, CpuDemandGuard, Executors, Priority};
+use coravel_runtime::Executors;
 use coravel_service::MetricsRegistry;
 use coravel_store::{ProjectionStore, StoreError};
 use coravel_transport::Stream;
@@ -47,20 +47,6 @@ impl ChainContext {
 
     pub fn get_executors(&self) -> &Executors {
         self.nodes.get_view().get_endpoint().get_executors()
-    }
-
-    /// Returns `None` for a `class` that does not run on the background threads.
-    pub fn add_cpu_demand(
-        &self,
-        class: WorkClass,
-        request: &BatchRequest,
-    ) -> Option<CpuDemandGuard> {
-        let demand = match request.yields_cpu {
-            Some(true) => CpuDemand::SpareTime,
-            Some(false) | None => CpuDemand::MinimumShare,
-        };
-        (Priority::from(class) == Priority::Background)
-            .then(|| self.get_executors().add_background_demand(demand))
     }
 
     pub async fn acquire_helper_bytes(&self, size: u64) {
@@ -127,14 +113,12 @@ impl Chain {
         source: Source,
         items: Vec<BatchItem>,
         class: WorkClass,
-        cpu_demand: CpuDemand,
         on_receive: ReceiveCallback,
     ) -> impl futures::Stream<Item = BatchEvent> + Send + use<> {
         let attempt = Attempt {
             context: self.0.clone(),
             source,
             class,
-            cpu_demand,
             on_receive,
         };
         stream::once(attempt.restore_items(items)).flat_map(stream::iter)

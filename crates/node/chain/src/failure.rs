@@ -13,9 +13,10 @@ pub(crate) fn refuse_plan(error: PlanError) -> NodeFailure {
 /// An unreadable sector is a missing block to a repair, which then asks for the other stripes.
 /// Gateways get `Unavailable`, because an audit takes `Corrupt` for a wrong projection.
 pub(crate) fn convert_read_error(error: StoreError) -> NodeFailure {
-    match error.is_media_error() {
-        true => NodeFailure::Corrupt,
-        false => convert_store_error(error),
+    if error.is_media_error() {
+        NodeFailure::Corrupt
+    } else {
+        convert_store_error(error)
     }
 }
 

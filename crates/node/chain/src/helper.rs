@@ -143,7 +143,6 @@ async fn send_batch(
         options.window_size,
     );
     let permit = permit.ok_or(NodeFailure::Busy)?;
-    let _cpu_demand = context.add_cpu_demand(options.class, request);
     let _in_flight = GaugeGuard::new(&context.metrics.streams, 1);
     // The disk reads while the request travels to the first helper and its blocks come back.
     let reader = context

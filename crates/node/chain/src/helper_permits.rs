@@ -217,8 +217,12 @@ mod tests {
     fn hundreds_of_small_batches_prefetch_at_most_16_mib() {
         let permits = HelperPermits::new(1024);
         let held = [Priority::Foreground, Priority::Background]
-            .map(|it| acquire_all(&permits, it, 96 << 10));
-        let size: usize = held.iter().flatten().map(|it| it.read_ahead_size).sum();
+            .map(|priority| acquire_all(&permits, priority, 96 << 10));
+        let size: usize = held
+            .iter()
+            .flatten()
+            .map(|permit| permit.read_ahead_size)
+            .sum();
         assert!((8 << 20..=16 << 20).contains(&size), "size={size}");
     }
 
@@ -226,7 +230,7 @@ mod tests {
     fn granted_memory_stays_within_144_mib() {
         let permits = HelperPermits::new(512);
         let held = [Priority::Foreground, Priority::Background]
-            .map(|it| acquire_all(&permits, it, 16 << 20));
+            .map(|priority| acquire_all(&permits, priority, 16 << 20));
         let get_size = |permit: &HelperPermit| {
             MIN_MESSAGE_COUNT * MAX_DATA_MESSAGE_SIZE
                 + permit.window_size as usize

@@ -224,7 +224,9 @@ impl Receiver<'_> {
                 ));
             }
             if !blocks.is_empty() {
-                let fragments = (self.cursor.parse_message(blocks.len()))
+                let fragments = self
+                    .cursor
+                    .parse_message(blocks.len())
                     .ok_or_else(|| report_violation("a data message is not whole blocks"))?;
                 return Ok(Input::Blocks(DataMessage {
                     blocks,

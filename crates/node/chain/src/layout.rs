@@ -220,13 +220,34 @@ mod tests {
             },
             map_version: Default::default(),
             window_size: u32::MAX,
-            yields_cpu: Some(true),
             mask_cipher: Some(coravel_protocol::node::MaskCipher::Aegis128X2),
         }));
         let size = tagged::encode_value(&request).len();
         assert!(
             size + 100 <= get_max_request_size(Identity::Node(get_node(0))),
             "size={size}"
+        );
+    }
+
+    #[test]
+    fn request_of_release_0_9_decodes_despite_its_removed_field() {
+        const CBOR_NULL: u8 = 0xf6;
+        const CBOR_TRUE: u8 = 0xf5;
+        let request = NodeRequest::RepairBatch(Box::new(BatchRequest {
+            items: vec![build_item(300_000)],
+            method: RepairMethod::Copy,
+            map_version: Default::default(),
+            window_size: 1 << 20,
+            mask_cipher: Some(coravel_protocol::node::MaskCipher::Aegis128X2),
+        }));
+        let mut bytes = tagged::encode_value(&request);
+        let field_offset = bytes.len() - 2;
+        assert_eq!(bytes[field_offset], CBOR_NULL);
+        bytes[field_offset] = CBOR_TRUE;
+        let decoded: NodeRequest = tagged::decode_value(&bytes).unwrap();
+        assert_eq!(
+            tagged::encode_value(&decoded),
+            tagged::encode_value(&request)
         );
     }
 }

@@ -31,8 +31,11 @@ impl MapWaiter {
         }
         drop(map);
         let _permit = self.waits.try_acquire(caller, 1).ok_or(NodeFailure::Busy)?;
-        (self.view.wait_for_version(version).await).map_err(|error| NodeFailure::Unavailable {
-            reason: error.to_string(),
-        })
+        self.view
+            .wait_for_version(version)
+            .await
+            .map_err(|error| NodeFailure::Unavailable {
+                reason: error.to_string(),
+            })
     }
 }

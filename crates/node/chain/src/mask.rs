@@ -71,12 +71,11 @@ impl MaskKeys {
         if let Some(secret) = self.shared_secrets.read().get(&public_keys) {
             return Ok(*secret);
         }
-        let secret =
-            (mask_secret.compute_shared_secret(&peer.mask_public_key)).map_err(|cause| {
-                PlanError::MaskKey {
-                    peer: peer.id,
-                    cause,
-                }
+        let secret = mask_secret
+            .compute_shared_secret(&peer.mask_public_key)
+            .map_err(|cause| PlanError::MaskKey {
+                peer: peer.id,
+                cause,
             })?;
         let mut shared_secrets = self.shared_secrets.write();
         if shared_secrets.len() >= MAX_CACHED_SECRET_COUNT {
@@ -354,7 +353,8 @@ mod tests {
 
     #[test]
     fn ciphers_derive_different_keys_from_one_label() {
-        let [aes_key, aegis_key] = CIPHERS.map(|it| derive_mask_key(it, &[5; 32], b"label"));
+        let [aes_key, aegis_key] =
+            CIPHERS.map(|cipher| derive_mask_key(cipher, &[5; 32], b"label"));
         assert_ne!(aes_key, aegis_key);
     }
 

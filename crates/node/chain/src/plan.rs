@@ -223,9 +223,10 @@ impl CertifiedPlan {
             .position(|&party| party == helper);
         let position = position.ok_or(PlanError::NotHelper(helper))?;
         let successor = self.plan.parties[position + 1];
-        match caller == Identity::Node(successor) {
-            true => Ok(position),
-            false => Err(PlanError::WrongCaller { caller, successor }),
+        if caller == Identity::Node(successor) {
+            Ok(position)
+        } else {
+            Err(PlanError::WrongCaller { caller, successor })
         }
     }
 

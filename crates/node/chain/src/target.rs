@@ -9,7 +9,7 @@ use crate::layout::Fragment;
 use crate::mask::Masks;
 use crate::plan::{CertifiedPlan, PlanError, TARGET_POSITION, check_items};
 use coravel_protocol::node::{BatchRequest, HelperFault, MaskCipher, RepairMethod, RepairPlan};
-use coravel_runtime::{Buffer, CpuClass, CpuDemand};
+use coravel_runtime::{Buffer, CpuClass};
 use coravel_store::{RecordBuffer, StoreError, VerifiedRecord};
 use coravel_types::{
     BatchItem, FeatureLevel, GroupId, NodeId, ProjectionDigests, SegmentDescriptor, Slot, WorkClass,
@@ -21,7 +21,6 @@ pub(crate) struct Attempt {
     pub context: Arc<ChainContext>,
     pub source: Source,
     pub class: WorkClass,
-    pub cpu_demand: CpuDemand,
     pub on_receive: ReceiveCallback,
 }
 
@@ -54,7 +53,10 @@ impl Attempt {
         let (mut results, item_count) = (BatchResults::default(), items.len());
         let mut error = self.receive_items(items, &mut results).await.err();
         let (indexes, records): (Vec<_>, Vec<_>) = results.records.drain(..).unzip();
-        if let Some(group) = records.first().map(|it| it.get_header().segment.group) {
+        if let Some(group) = records
+            .first()
+            .map(|record| record.get_header().segment.group)
+        {
             match append_records(&self.context, group, records, self.class).await {
                 Ok(()) => indexes
                     .into_iter()
@@ -113,7 +115,6 @@ impl Attempt {
             method,
             map_version: map.version,
             window_size: self.context.config.window_size,
-            yields_cpu: Some(self.cpu_demand == CpuDemand::SpareTime),
             mask_cipher,
         };
         Ok((request, plan))
@@ -126,7 +127,6 @@ impl Attempt {
     ) -> Result<(), BatchError> {
         let (request, plan) = self.build_request(items)?;
         let (context, plan) = (&*self.context, plan.as_ref());
-        let _cpu_demand = context.add_cpu_demand(self.class, &request);
         let slot = context.get_own_slot()?;
         let sender = match plan {
             Some(plan) => Sender::from_plan(plan, TARGET_POSITION),
@@ -160,9 +160,11 @@ impl Attempt {
             for fragment in &fragments {
                 let (index, item) = (fragment.item_index, &request.items[fragment.item_index]);
                 if fragment.starts_item {
-                    let digests = digests.next().filter(|it| item.segment.has_digests(it));
+                    let digests = digests
+                        .next()
+                        .filter(|digests| item.segment.has_digests(digests));
                     current = digests
-                        .map(|it| IncomingItem::new(context, plan, item, slot, it))
+                        .map(|digests| IncomingItem::new(context, plan, item, slot, digests))
                         .transpose()?;
                     if current.is_none() {
                         let fault = link.attribute_to_sender(HelperFault::NoProjection);
@@ -257,20 +259,13 @@ impl<'a> IncomingItem<'a> {
                 &mut blocks[range],
                 geometry.get_block_offset(self.slot, stripe),
             );
-            let mut remove_masks = |destination: &[u8]| {
-                if let Some(masks) = &self.masks {
-                    masks.apply_masks(offset, block, &destination[..block.len()]);
-                }
-            };
+            if let Some(masks) = &self.masks {
+                masks.apply_masks(offset, block, &[]);
+            }
             match &mut self.destination {
-                Destination::Record(record) => {
-                    remove_masks(record.get_unwritten_bytes());
-                    record.append_blocks(block)?;
-                }
+                Destination::Record(record) => record.append_blocks(block)?,
                 Destination::Range(range) => {
-                    let destination = &mut range[offset - item_offset..];
-                    remove_masks(destination);
-                    destination[..block.len()].copy_from_slice(block);
+                    range[offset - item_offset..][..block.len()].copy_from_slice(block);
                 }
             }
         }

@@ -1,6 +1,6 @@
 //! The contents of a file.
 
-use crate::backend::{FileHandle, Request, Transfer};
+use crate::backend::{FileHandle, FileSystem, Request, Transfer};
 use crate::disk::check_path;
 use crate::scheduler::get_max_request_size;
 use crate::{BLOCK_SIZE, Disk, Metadata};
@@ -79,8 +79,8 @@ impl DiskFile {
     }
 
     /// Like `write_blocks` and then `sync_data`, but in one job, which saves their thread wakeups
-    /// (journal/small-objects.md). Finally fails with `NotFound` if `path` does not exist: an open
-    /// file accepts writes after its name has been deleted. Does nothing if `parts` has no bytes.
+    /// (journal/small-objects.md). Finally runs `check_name`, because an open file accepts writes
+    /// after its name has been deleted or replaced. Does nothing if `parts` has no bytes.
     pub async fn commit_blocks(
         &self,
         class: WorkClass,
@@ -90,6 +90,15 @@ impl DiskFile {
     ) -> io::Result<()> {
         self.run_write(class, offset, parts, Some(check_path(path)?))
             .await
+    }
+
+    /// Fails with `NotFound` if `path` does not exist, or is another file.
+    pub async fn check_name(&self, class: WorkClass, path: impl AsRef<Path>) -> io::Result<()> {
+        let (file_system, path) = (self.disk.file_system.clone(), check_path(path)?);
+        self.run_on_handle(class, Request::Metadata, move |handle| {
+            check_inode(&*file_system, &path, handle)
+        })
+        .await
     }
 
     async fn run_write(
@@ -135,7 +144,7 @@ impl DiskFile {
                 Ok(ControlFlow::Continue(Request::Metadata))
             }
             (Request::Metadata, Some(path)) => {
-                file_system.get_metadata(path)?;
+                check_inode(&*file_system, path, &*handle)?;
                 Ok(ControlFlow::Break(()))
             }
             _ => {
@@ -223,6 +232,19 @@ impl DiskFile {
             .run_request(class, request, move || operation(&*handle))
             .await
     }
+}
+
+fn check_inode(
+    file_system: &dyn FileSystem,
+    path: &Path,
+    handle: &dyn FileHandle,
+) -> io::Result<()> {
+    let (inode, expected) = (file_system.get_metadata(path)?.inode, handle.get_inode());
+    if inode == expected {
+        return Ok(());
+    }
+    let message = format!("{path:?} was replaced: its inode is {inode}, expected {expected}");
+    Err(io::Error::new(ErrorKind::NotFound, message))
 }
 
 /// Returns the first request of a transfer of `range`.

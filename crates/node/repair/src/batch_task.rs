@@ -8,7 +8,6 @@ use crate::stripe_search::restore_by_search;
 use coravel_chain::{BatchError, BatchEvent, GaugeGuard, ItemOutcome, ReceiveCallback, Source};
 use coravel_protocol::node::HelperFault;
 use coravel_protocol::query::LiveSegment;
-use coravel_runtime::CpuDemand;
 use coravel_types::{BatchItem, SegmentId};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -36,7 +35,7 @@ impl BatchControl {
         }
     }
 
-    pub fn lift_rate_limit(&self) {
+    pub fn disable_rate_limit(&self) {
         self.rate_limit_lifted.cancel();
     }
 }
@@ -54,7 +53,6 @@ struct BatchGauges {
 struct BatchTask {
     context: Arc<RepairContext>,
     plan: BatchPlan,
-    cpu_demand: CpuDemand,
     control: Arc<BatchControl>,
     gauges: Mutex<BatchGauges>,
 }
@@ -63,7 +61,6 @@ pub(crate) async fn run_batch_task(
     context: Arc<RepairContext>,
     host: Arc<impl RepairHost>,
     plan: BatchPlan,
-    cpu_demand: CpuDemand,
     control: Arc<BatchControl>,
 ) {
     let (metrics, batch, count) = (&context.metrics, plan.id, plan.segments.len());
@@ -77,7 +74,6 @@ pub(crate) async fn run_batch_task(
     let task = Arc::new(BatchTask {
         context: context.clone(),
         plan,
-        cpu_demand,
         control,
         gauges,
     });
@@ -127,8 +123,11 @@ impl BatchTask {
             .find_missing(*slot, segments.clone(), (*class).into())
             .await?;
         if missing.len() < segments.len() {
-            let missing: BTreeSet<_> = missing.iter().map(|it| it.descriptor.id).collect();
-            let ids = segments.iter().map(|it| it.descriptor.id);
+            let missing: BTreeSet<_> = missing
+                .iter()
+                .map(|segment| segment.descriptor.id)
+                .collect();
+            let ids = segments.iter().map(|segment| segment.descriptor.id);
             ids.filter(|id| !missing.contains(id))
                 .for_each(|id| self.finish_item(id, 0, Ok(())));
         }
@@ -145,15 +144,10 @@ impl BatchTask {
             RepairMethod::WholeProjections(source) => {
                 let items = missing
                     .iter()
-                    .map(|it| BatchItem::from_segment(it.descriptor));
+                    .map(|segment| BatchItem::from_segment(segment.descriptor));
                 let chain = &self.context.chain;
-                let mut events = pin!(chain.run_batch(
-                    *source,
-                    items.collect(),
-                    *class,
-                    self.cpu_demand,
-                    self.build_callback()
-                ));
+                let mut events =
+                    pin!(chain.run_batch(*source, items.collect(), *class, self.build_callback()));
                 while let Some(event) = events.next().await {
                     match event {
                         BatchEvent::ItemFinished { index, outcome } => {

@@ -5,7 +5,6 @@
 mod batch_task;
 mod config;
 mod metrics;
-mod min_rate;
 mod repairer;
 pub mod scheduler;
 mod stripe_io;

@@ -11,7 +11,6 @@ pub(crate) struct RepairMetrics {
     pub restored_bytes: Counter,
     pub received_bytes: Counter,
     pub batches: Counter,
-    pub late_batches: Counter,
     attempts: Family<[(&'static str, &'static str); 1], Counter>,
 }
 
@@ -30,7 +29,6 @@ impl RepairMetrics {
             ("repair_restored_bytes", "Verified and committed bytes", &metrics.restored_bytes),
             ("repair_received_bytes", "Bytes received as the target", &metrics.received_bytes),
             ("repair_batches", "Batches started as the target", &metrics.batches),
-            ("repair_late_batches", "Batches started while the node was behind its minimum rate", &metrics.late_batches),
         ] {
             registry.register(name, help, counter.clone());
         }

@@ -3,7 +3,6 @@
 use crate::batch_task::{BatchControl, run_batch_task};
 use crate::config::RepairConfig;
 use crate::metrics::RepairMetrics;
-use crate::min_rate::MinRateTracker;
 use crate::scheduler::{
     BatchId, ClusterState, PROGRESS_INTERVAL, RepairAction, RepairEvent, RepairOutcome, Scheduler,
 };
@@ -13,7 +12,7 @@ use coravel_peers::Reachability;
 use coravel_protocol::node::NodeRequest;
 use coravel_protocol::query::LiveSegment;
 use coravel_rpc::{NodeClient, NodeError};
-use coravel_runtime::{CpuDemand, Priority};
+use coravel_runtime::Priority;
 use coravel_service::MetricsRegistry;
 use coravel_store::StoreError;
 use coravel_transport::StreamOptions;
@@ -38,9 +37,6 @@ pub trait RepairHost: Send + Sync + 'static {
         segments: Vec<LiveSegment>,
         priority: Priority,
     ) -> impl Future<Output = Result<Vec<LiveSegment>, StoreError>> + Send;
-
-    /// Returns the size of all projections that remain to be restored, listed or not.
-    fn get_backlog_bytes(&self) -> u64;
 
     fn record_outcome(&self, segment: SegmentId, outcome: RepairOutcome);
 
@@ -77,7 +73,9 @@ impl RepairContext {
     pub fn list_source_slots(&self, source: Source) -> SlotSet {
         let view = self.nodes.get_view();
         let nodes = source.list_nodes().iter();
-        (nodes.filter_map(|node| view.get_certified_slot(node.operator).ok())).collect()
+        nodes
+            .filter_map(|node| view.get_certified_slot(node.operator).ok())
+            .collect()
     }
 
     pub fn spawn_task(
@@ -186,7 +184,6 @@ impl Repairer {
             context,
             host,
             batches: BTreeMap::new(),
-            min_rate: None,
             probes: BTreeMap::new(),
             next_tick: Instant::now(),
         };
@@ -226,8 +223,6 @@ struct Driver<Host> {
     host: Arc<Host>,
     scheduler: Scheduler,
     batches: BTreeMap<BatchId, (Arc<BatchControl>, AbortOnDropHandle<()>)>,
-    /// `None` while the scheduler is idle.
-    min_rate: Option<MinRateTracker>,
     probes: BTreeMap<NodeId, AbortOnDropHandle<()>>,
     next_tick: Instant,
 }
@@ -257,24 +252,12 @@ impl<Host: RepairHost> Driver<Host> {
                 self.scheduler
                     .handle_event(control.build_progress_event(batch), now);
             }
-            self.update_min_rate(now);
             let peers = self.scheduler.get_peers();
             self.probes
                 .retain(|&node, _| peers.get_reachability(node, now) == Reachability::Unreachable);
         }
-        if self.scheduler.is_idle() {
-            self.min_rate = None;
-        }
         while let Some(action) = self.scheduler.poll_action(now) {
             self.run_action(action);
-        }
-    }
-
-    fn update_min_rate(&mut self, now: Instant) {
-        let received_bytes = self.context.metrics.received_bytes.get();
-        match &mut self.min_rate {
-            Some(tracker) => tracker.update_lag(received_bytes, self.host.get_backlog_bytes(), now),
-            None => self.min_rate = Some(MinRateTracker::new(received_bytes, now)),
         }
     }
 
@@ -305,23 +288,8 @@ impl<Host: RepairHost> Driver<Host> {
                 );
                 let (id, priority, control) =
                     (plan.id, plan.class.into(), Arc::<BatchControl>::default());
-                let is_behind = self
-                    .min_rate
-                    .as_ref()
-                    .is_some_and(MinRateTracker::is_behind);
-                let cpu_demand = if is_behind {
-                    context.metrics.late_batches.inc();
-                    CpuDemand::MinimumShare
-                } else {
-                    CpuDemand::SpareTime
-                };
-                let task = run_batch_task(
-                    context.clone(),
-                    self.host.clone(),
-                    plan,
-                    cpu_demand,
-                    control.clone(),
-                );
+                let task =
+                    run_batch_task(context.clone(), self.host.clone(), plan, control.clone());
                 self.batches
                     .insert(id, (control, context.spawn_task(priority, task)));
                 context.metrics.batches.inc();
@@ -336,7 +304,7 @@ impl<Host: RepairHost> Driver<Host> {
             }
             RepairAction::LiftRateLimit(batch) => {
                 if let Some((control, _)) = self.batches.get(&batch) {
-                    control.lift_rate_limit();
+                    control.disable_rate_limit();
                 }
             }
             RepairAction::ProbeNode(node) => {

@@ -5,7 +5,7 @@ use coravel_chain::{
     AttributedFault, BatchError, BatchEvent, ItemOutcome, ReceiveCallback, ReceivedRange, Source,
 };
 use coravel_protocol::node::HelperFault;
-use coravel_runtime::{CpuDemand, Priority};
+use coravel_runtime::Priority;
 use coravel_types::{
     BatchItem, Digest, ProjectionHasher, SegmentDescriptor, Slot, SlotSet, WorkClass,
 };
@@ -99,13 +99,7 @@ impl StripeIo for ChainIo<'_> {
         };
         let RepairContext { chain, config, .. } = self.context;
         let (started_at, callback) = (Instant::now(), (self.build_callback)());
-        let mut events = pin!(chain.run_batch(
-            source,
-            items.collect(),
-            self.class,
-            CpuDemand::MinimumShare,
-            callback
-        ));
+        let mut events = pin!(chain.run_batch(source, items.collect(), self.class, callback));
         while let Some(event) = events.next().await {
             match event {
                 BatchEvent::ItemFinished {
@@ -127,7 +121,9 @@ impl StripeIo for ChainIo<'_> {
 
     async fn read_stored_block(&self, stripe: u16) -> Result<Option<ReceivedRange>, BatchError> {
         let chain = &self.context.chain;
-        (chain.read_stored_stripe(self.segment, stripe, self.class)).await
+        chain
+            .read_stored_stripe(self.segment, stripe, self.class)
+            .await
     }
 
     async fn commit_blocks(&self, blocks: Vec<ReceivedRange>) -> Result<ItemOutcome, BatchError> {
@@ -159,7 +155,9 @@ pub(crate) async fn fetch_with_retries<Io: StripeIo>(
         if !reply.is_aborted && !reply.blocks.is_empty() {
             *retry_count = 0;
         }
-        let is_busy = (reply.transient_fault).is_some_and(|it| it.fault == HelperFault::Busy);
+        let is_busy = reply
+            .transient_fault
+            .is_some_and(|fault| fault.fault == HelperFault::Busy);
         if !is_busy || *retry_count >= MAX_BUSY_RETRY_COUNT {
             return Ok(reply);
         }
@@ -184,7 +182,10 @@ pub(crate) fn select_fault(
     earlier: Option<AttributedFault>,
     later: Option<AttributedFault>,
 ) -> Option<AttributedFault> {
-    (earlier.into_iter().chain(later)).max_by_key(|it| it.fault != HelperFault::Unreachable)
+    earlier
+        .into_iter()
+        .chain(later)
+        .max_by_key(|fault| fault.fault != HelperFault::Unreachable)
 }
 
 #[cfg(test)]

@@ -52,7 +52,10 @@ pub(crate) async fn restore_by_stripes<Io: StripeIo>(
         for stripe in missing {
             match io.read_stored_block(stripe).await? {
                 Some(range) if is_expected(stripe, &range) => ranges.push(range),
-                _ => return transient_fault.map_or(Ok(None), |it| Err(BatchError::Source(it))),
+                _ => {
+                    return transient_fault
+                        .map_or(Ok(None), |fault| Err(BatchError::Source(fault)));
+                }
             }
         }
     }

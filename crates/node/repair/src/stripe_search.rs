@@ -79,8 +79,10 @@ pub(crate) async fn restore_by_search<Io: StripeIo>(
     let Some(selection) = search.await.flatten() else {
         return build_failure(transient_fault);
     };
-    let hashes = Vec::from_iter(selection.iter().map(|it| it.hash));
-    let source_mask = (selection.iter()).fold(0, |mask, it| mask | it.source_mask);
+    let hashes = Vec::from_iter(selection.iter().map(|candidate| candidate.hash));
+    let source_mask = selection
+        .iter()
+        .fold(0, |mask, candidate| mask | candidate.source_mask);
     let source_indexes = (0..sources.len()).filter(|index| source_mask & (1 << index) != 0);
     let mut sources = Vec::from_iter(source_indexes.map(|index| sources[index]));
     sources.sort_by_key(|source| failed_sources.contains(source));
@@ -96,7 +98,10 @@ fn build_failure(transient_fault: Option<AttributedFault>) -> Result<ItemOutcome
 }
 
 fn add_candidate(candidates: &mut Vec<Candidate>, candidate: Candidate) {
-    match candidates.iter_mut().find(|it| it.hash == candidate.hash) {
+    match candidates
+        .iter_mut()
+        .find(|known| known.hash == candidate.hash)
+    {
         Some(equal) => {
             equal.source_mask |= candidate.source_mask;
             equal.slots = equal.slots.iter().chain(candidate.slots.iter()).collect();
@@ -107,7 +112,7 @@ fn add_candidate(candidates: &mut Vec<Candidate>, candidate: Candidate) {
 
 /// A block with which five slots are consistent is correct, unless two of them have matching errors.
 fn discard_refuted_candidates(candidates: &mut Vec<Candidate>) {
-    let is_confirmed = |it: &Candidate| it.slots.count_slots() > ROW_COUNT;
+    let is_confirmed = |candidate: &Candidate| candidate.slots.count_slots() > ROW_COUNT;
     if candidates.iter().any(is_confirmed) {
         candidates.retain(is_confirmed);
     }
@@ -132,7 +137,7 @@ fn select_blocks(
     let selection = search.selection.into_iter().zip(stripes);
     Some(
         selection
-            .map(|(index, mut it)| it.swap_remove(index))
+            .map(|(index, mut candidates)| candidates.swap_remove(index))
             .collect(),
     )
 }

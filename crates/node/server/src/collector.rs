@@ -2,7 +2,7 @@
 
 use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::error::MaintenanceError;
-use crate::restore_checks::confirm_incarnation;
+use crate::restore_checks::{check_commit_history, confirm_incarnation};
 use coravel_protocol::query::{GetVerdicts, Verdict};
 use coravel_rpc::Urgency;
 use coravel_types::SegmentId;
@@ -56,12 +56,14 @@ pub async fn delete_confirmed_dead(
             context.wakeups.sweep.notify_one();
             break;
         }
-        let queries = (batch.chunks(QUERY_BATCH_SIZE)).map(|chunk| confirm_dead(context, chunk));
+        let queries = batch
+            .chunks(QUERY_BATCH_SIZE)
+            .map(|chunk| confirm_dead(context, chunk));
         let mut dead = Vec::new();
         for result in join_all(Vec::from_iter(queries)).await {
             dead.extend(result?);
         }
-        deleted_count += context.delete_projections(dead, reason).await?;
+        deleted_count += delete_projections(context, dead, reason).await?;
     }
     Ok(deleted_count)
 }
@@ -76,7 +78,11 @@ async fn confirm_dead(
     };
     let (catalog, mut responses) = (context.view.get_catalog(), Vec::new());
     if context.has_catalog_lease().await? {
-        responses.push((catalog.run_settled_query(query.clone(), Urgency::Background)).await?);
+        responses.push(
+            catalog
+                .run_settled_query(query.clone(), Urgency::Background)
+                .await?,
+        );
     }
     responses.extend(catalog.run_query_twice(query).await?);
     let mut dead = Vec::new();
@@ -94,6 +100,42 @@ async fn confirm_dead(
         }
     }
     Ok(dead)
+}
+
+/// Deletes projections, for a `reason` that I13 permits and that the caller has settled. Returns
+/// the number that existed.
+/// A group whose deletion fails is logged and skipped.
+pub async fn delete_projections(
+    context: &NodeContext,
+    mut segments: Vec<SegmentId>,
+    reason: &'static str,
+) -> Result<u64, MaintenanceError> {
+    if segments.is_empty() {
+        return Ok(0);
+    }
+    check_commit_history(context).await?;
+    if context.is_catalog_rolled_back() {
+        return Ok(0);
+    }
+    segments.sort_unstable();
+    let mut total_count = 0;
+    for batch in segments.chunk_by(|first, second| first.group == second.group) {
+        match context
+            .maintenance_store
+            .delete_projections(batch.to_vec())
+            .await
+        {
+            Ok(count) => {
+                context.metrics.count_deletions(reason, count);
+                total_count += count;
+            }
+            Err(error) => {
+                tracing::error!(group = %batch[0].group, %error, "cannot delete projections");
+                context.checkpointer.clear_sweep_mark(batch[0].group);
+            }
+        }
+    }
+    Ok(total_count)
 }
 
 /// Returns the candidates for `delete_confirmed_dead`.

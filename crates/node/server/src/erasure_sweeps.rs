@@ -10,6 +10,8 @@ pub type UnknownSegments = BTreeMap<HospitalId, BTreeSet<SegmentId>>;
 
 #[derive(Default)]
 pub struct ErasureSweeps {
+    /// Whether the background task is sweeping all records.
+    pub is_running: bool,
     requested: Option<SweepCause>,
     /// The last sweep that started after a request and covered every record.
     finished: Option<(SweepCause, UnknownSegments)>,

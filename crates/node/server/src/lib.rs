@@ -1,11 +1,12 @@
 //! The storage node: serves, reconciles, collects and scrubs projections.
 //!
 //! [`run_node`] serves requests (`requests`) and runs one task for each of these jobs:
-//! `registration`, `reconciler` (whose decisions are in `planner`), `checkpoint`, `reporter`, `heads`,
+//! `registration`, `reconciler` (whose decisions are in `planner`), `checkpoint_writer`, `reporter`, `heads`,
 //! `settlement`, `disk_monitor`, `collector`, `release`, `uncommitted` and `scrub`.
-//! `docs/node.md` describes them.
+//! `docs/internals/node.md` describes them.
 
 mod checkpoint;
+mod checkpoint_writer;
 mod collector;
 mod config;
 mod context;
@@ -15,7 +16,9 @@ mod error;
 mod heads;
 mod metrics;
 mod migration;
+mod missing_projections;
 mod mount_check;
+mod pending_repair;
 mod planner;
 mod reconciler;
 mod registration;

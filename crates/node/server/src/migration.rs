@@ -26,7 +26,8 @@ pub async fn migrate_groups(context: &NodeContext) -> Infallible {
             return std::future::pending().await;
         }
         tracing::info!(group_count = groups.len(), "migrating from disk format 1");
-        let mut turns: VecDeque<_> = (groups.into_iter())
+        let mut turns: VecDeque<_> = groups
+            .into_iter()
             .map(|group| (group, IndexCursor::default()))
             .collect();
         while let Some((group, cursor)) = turns.pop_front() {
@@ -57,7 +58,9 @@ async fn migrate_page(
         context.wait_for_current_map().await?;
     }
     let map = context.view.get_map();
-    let assignment = (store.get_slot()).and_then(|slot| map.get_assignment(group, slot));
+    let assignment = store
+        .get_slot()
+        .and_then(|slot| map.get_assignment(group, slot));
     let query = ListGroupChanges {
         incarnation: map.version.incarnation,
         cursors: vec![(group, cursor)],

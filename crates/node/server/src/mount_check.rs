@@ -113,7 +113,10 @@ fn lacks_listed_mount(data_dir: &Path) -> io::Result<bool> {
 
 fn is_below_absent_mount(data_dir: &Path, fstab: &str, mounts: &str) -> io::Result<bool> {
     let data_dir = std::path::absolute(data_dir)?;
-    let Some(existing) = data_dir.ancestors().find_map(|it| it.canonicalize().ok()) else {
+    let Some(existing) = data_dir
+        .ancestors()
+        .find_map(|ancestor| ancestor.canonicalize().ok())
+    else {
         return Ok(false);
     };
     let mounted: Vec<_> = list_mount_points(mounts).collect();
@@ -122,7 +125,9 @@ fn is_below_absent_mount(data_dir: &Path, fstab: &str, mounts: &str) -> io::Resu
     let is_absent = |path: PathBuf| {
         path.is_absolute()
             && is_unused(&path)
-            && (path.canonicalize()).is_ok_and(|it| is_unused(&it) && existing.starts_with(it))
+            && path
+                .canonicalize()
+                .is_ok_and(|resolved| is_unused(&resolved) && existing.starts_with(resolved))
     };
     Ok(!data_dir.join("identity").try_exists()? && list_mount_points(fstab).any(is_absent))
 }
@@ -159,10 +164,11 @@ mod tests {
     fn absent_mount_is_found_if_fstab_names_a_symbolic_link() {
         let directory = tempfile::tempdir().unwrap();
         let [target, link] =
-            ["disk", "link"].map(|it| directory.path().canonicalize().unwrap().join(it));
+            ["disk", "link"].map(|name| directory.path().canonicalize().unwrap().join(name));
         fs::create_dir(&target).unwrap();
         std::os::unix::fs::symlink(&target, &link).unwrap();
-        let [fstab, mounts] = [&link, &target].map(|it| format!("/dev/sdb {} ext4", it.display()));
+        let [fstab, mounts] =
+            [&link, &target].map(|path| format!("/dev/sdb {} ext4", path.display()));
         for data_dir in [link.join("data"), target.join("data")] {
             assert!(is_below_absent_mount(&data_dir, &fstab, "").unwrap());
             assert!(!is_below_absent_mount(&data_dir, &fstab, &mounts).unwrap());

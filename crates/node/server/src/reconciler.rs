@@ -3,7 +3,9 @@
 use crate::collector::queue_deletions;
 use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::error::MaintenanceError;
+use crate::missing_projections::{add_damaged_segment, find_missing, start_repair, stat_missing};
 use crate::planner::{GroupRole, Listing, ListingScope, Planner, RepairFailure};
+use crate::restore_checks::handle_rollback;
 use crate::scrub::reverify_unrecoverable_segments;
 use crate::settlement::wait_for_settled_assignment;
 use coravel_protocol::command::CatalogPosition;
@@ -11,17 +13,16 @@ use coravel_protocol::gaps::CopyState;
 use coravel_protocol::query::{
     GetVerdicts, GroupChanges, GroupPage, IndexEntry, ListGroupChanges, LiveSegment, Verdict,
 };
+use coravel_repair::RepairHost;
 use coravel_repair::scheduler::RepairOutcome;
-use coravel_repair::{RepairHandle, RepairHost};
 use coravel_runtime::{Backoff, Priority};
-use coravel_store::{Presence, ProjectionStore, StoreError};
+use coravel_store::{Presence, StoreError};
 use coravel_types::{ClusterMap, CommitIndex, GroupId, SegmentId, Slot, WorkClass};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout_at};
-use tokio_util::task::AbortOnDropHandle;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -33,8 +34,6 @@ const PASS_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::fro
 const VERDICT_INTERVAL: Duration = Duration::from_secs(1);
 /// Failures within this time share one query.
 const VERDICT_BATCH_DELAY: Duration = Duration::from_millis(20);
-/// How long a repair waits for an upload of its segment that is still arriving.
-const UPLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Limits the queries about absent projections. It also lets an audit reach the catalog while the
 /// node's watermark still covers the segment, so that the finding counts.
@@ -43,7 +42,7 @@ const ABSENCE_CHECK_DELAY: Duration = Duration::from_secs(2);
 /// Returns only if the disk belongs to another slot.
 pub async fn run_reconciler(context: &Arc<NodeContext>) -> StoreError {
     tokio::select! {
-        error = follow_map(context) => error,
+        error = watch_map(context) => error,
         never = run_repairs(context) => match never {},
         never = follow_index(context) => match never {},
         never = cancel_obsolete_repairs(context) => match never {},
@@ -59,7 +58,7 @@ async fn run_repairs(context: &Arc<NodeContext>) -> Infallible {
     context.repairer.run_repairs(context.clone()).await
 }
 
-async fn follow_map(context: &NodeContext) -> StoreError {
+async fn watch_map(context: &NodeContext) -> StoreError {
     let mut maps = context.view.subscribe_map();
     loop {
         let map = maps.borrow_and_update().clone();
@@ -124,7 +123,9 @@ async fn follow_index(context: &Arc<NodeContext>) -> Infallible {
             (ListingScope::DueGaps, true),
             (ListingScope::GroupsBehind, may_look_ahead),
         ];
+        let is_disk_slow = context.store.is_disk_slow();
         let planned = context.update_planner(|planner| {
+            planner.set_disk_slow(is_disk_slow);
             let mut scopes = scopes.into_iter().filter(|&(_, is_due)| is_due);
             scopes.find_map(|(scope, _)| Some((scope, planner.plan_listing(scope)?)))
         });
@@ -209,7 +210,11 @@ async fn fetch_changes(
     if second.position.incarnation != changes.position.incarnation {
         return Err(MaintenanceError::StaleMap);
     }
-    let mut others: BTreeMap<_, _> = second.pages.into_iter().map(|it| (it.group, it)).collect();
+    let mut others: BTreeMap<_, _> = second
+        .pages
+        .into_iter()
+        .map(|page| (page.group, page))
+        .collect();
     for page in &mut changes.pages {
         if let Some(other) = others.remove(&page.group) {
             merge_pages(page, other);
@@ -232,17 +237,15 @@ fn merge_pages(page: &mut GroupPage, mut other: GroupPage) {
         .entries
         .iter()
         .filter_map(get_live)
-        .map(|it| it.descriptor.id)
+        .map(|segment| segment.descriptor.id)
         .collect();
     let cursor = page.next_cursor;
     let last_index = cursor
         .partial
         .map_or(cursor.complete_through, |(index, _)| index);
-    let omitted = other
-        .entries
-        .iter()
-        .filter_map(get_live)
-        .filter(|it| it.committed_at <= last_index && !listed.contains(&it.descriptor.id));
+    let omitted = other.entries.iter().filter_map(get_live).filter(|segment| {
+        segment.committed_at <= last_index && !listed.contains(&segment.descriptor.id)
+    });
     page.entries.extend(omitted.map(IndexEntry::Live));
 }
 
@@ -276,7 +279,9 @@ async fn run_listing(
         }
     }
     context.metrics.listed_segments.inc_by(live.len() as u64);
-    (context.uncommitted).remove_segments(live.iter().map(|segment| segment.descriptor.id));
+    context
+        .uncommitted
+        .remove_segments(live.iter().map(|segment| segment.descriptor.id));
     let missing = stat_missing(&context.store, listing.slot, live).await?;
     let missing = missing
         .map(|(segment, copy)| (segment.descriptor.id, copy))
@@ -290,80 +295,6 @@ async fn run_listing(
         queue_deletions(context, &dead);
     });
     Ok(())
-}
-
-/// A linearizable read went backwards, so the catalog has lost commits, which takes two old disks.
-/// It will reuse their indexes, and declare their segments dead when their leases close.
-pub fn handle_rollback(context: &NodeContext, incarnation: coravel_types::CatalogIncarnation) {
-    tracing::error!(
-        %incarnation,
-        "the catalog has lost commits; deleting nothing until it is restored from a backup"
-    );
-    context.update_planner(|planner| planner.discard_commits(CommitIndex(0)));
-    (context.safety_record).set_rolled_back_incarnation(incarnation);
-    context.wakeups.checkpoint.notify_one();
-}
-
-/// Returns those of `segments` that are not stored durably.
-pub async fn find_missing(
-    store: &ProjectionStore,
-    slot: Slot,
-    segments: Vec<LiveSegment>,
-) -> Result<Vec<LiveSegment>, StoreError> {
-    let missing = stat_missing(store, slot, segments).await?;
-    Ok(missing.map(|(segment, _)| segment).collect())
-}
-
-/// Like `find_missing`, with the state of each copy.
-async fn stat_missing(
-    store: &ProjectionStore,
-    slot: Slot,
-    segments: Vec<LiveSegment>,
-) -> Result<impl Iterator<Item = (LiveSegment, CopyState)> + use<>, StoreError> {
-    let mut presences = Vec::new();
-    if !segments.is_empty() {
-        let headers = segments.iter().map(|it| it.descriptor.to_header(slot));
-        presences = store.stat_projections(headers.collect()).await?;
-    }
-    let segments = segments.into_iter().zip(presences);
-    Ok(segments.filter_map(|(segment, presence)| match presence {
-        Presence::Stored => None,
-        Presence::Absent => Some((segment, CopyState::Absent)),
-        Presence::Damaged => Some((segment, CopyState::Suspect)),
-    }))
-}
-
-pub fn add_damaged_segment(context: &Arc<NodeContext>, segment: LiveSegment, copy: CopyState) {
-    context.update_planner(|planner| {
-        planner.add_damaged_segment(segment, copy, |segment| start_repair(context, segment));
-        // The planner has no groups before the first map.
-        let group = segment.descriptor.id.group;
-        if planner.get_watermark(group).is_none() {
-            context.checkpointer.clear_watermark(group);
-        }
-    });
-}
-
-/// Dropping it cancels the repair.
-pub struct PendingRepair {
-    _repair: RepairHandle,
-    _upload_watch: Option<AbortOnDropHandle<()>>,
-}
-
-fn start_repair(context: &NodeContext, segment: LiveSegment) -> PendingRepair {
-    let (id, repairer) = (segment.descriptor.id, &context.repairer);
-    let upload = context.uploads.watch_upload(id);
-    let delay = upload.as_ref().map_or(Duration::ZERO, |_| UPLOAD_TIMEOUT);
-    PendingRepair {
-        _repair: repairer.start_repair(segment, delay),
-        _upload_watch: upload.map(|upload| {
-            let repairer = repairer.clone();
-            context.spawn_task(Priority::Foreground, async move {
-                upload.await;
-                repairer.end_delay(id);
-            })
-        }),
-    }
 }
 
 impl RepairHost for NodeContext {
@@ -384,10 +315,6 @@ impl RepairHost for NodeContext {
             Priority::Background => WorkClass::Repair,
         };
         find_missing(&self.store.with_class(class), slot, segments).await
-    }
-
-    fn get_backlog_bytes(&self) -> u64 {
-        self.planner.lock().summarize_backlog().pending_bytes
     }
 
     fn set_urgent_groups(&self, groups: BTreeSet<GroupId>) {
@@ -446,9 +373,10 @@ async fn cancel_obsolete_repairs(context: &NodeContext) -> Infallible {
     loop {
         let wakeup = context.wakeups.verdicts.notified();
         let has_pending = context.planner.lock().has_pending();
-        match has_pending {
-            true => drop(timeout_at(next_round, wakeup).await),
-            false => wakeup.await,
+        if has_pending {
+            drop(timeout_at(next_round, wakeup).await)
+        } else {
+            wakeup.await
         }
         sleep(VERDICT_BATCH_DELAY).await;
         let mut segments = context.update_planner(Planner::take_newly_parked);

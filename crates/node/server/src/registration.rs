@@ -42,8 +42,9 @@ pub async fn maintain_registration(
         drop(map);
         let groups = Some(groups).filter(|groups| !groups.is_empty());
         // The leader records only some of the stated groups.
-        let recorded_groups =
-            (record.as_ref()).and_then(|it| it.registration.unassigned_groups.clone());
+        let recorded_groups = record
+            .as_ref()
+            .and_then(|record| record.registration.unassigned_groups.clone());
         let are_groups_current =
             recorded_groups == groups || registered_groups == Some((incarnation, groups.clone()));
         let mut registration = NodeRegistration {
@@ -62,7 +63,7 @@ pub async fn maintain_registration(
             return error;
         }
         if let Some(record) =
-            record.filter(|it| are_groups_current && it.registration == registration)
+            record.filter(|record| are_groups_current && record.registration == registration)
         {
             readiness.set_problem(ProblemKind::RefusedNode, None);
             let (weight, capacity_bytes) = (record.get_weight(), registration.capacity_bytes);
@@ -142,7 +143,8 @@ async fn update_segment_counts(
             Err(error) => tracing::debug!(%group, %error, "cannot list an unassigned group"),
         }
     }
-    (segment_counts.iter())
+    segment_counts
+        .iter()
         .filter_map(|(&group, &count)| Some((group, count?)))
         .chain(uncounted_groups.into_iter().map(|group| (group, 0)))
         .collect()
@@ -165,7 +167,9 @@ pub fn read_host_name() -> String {
 
 /// While this holds, the node's host may have another slot of its groups, so it stores nothing.
 pub fn is_listed_on_other_host(context: &NodeContext, map: &ClusterMap) -> bool {
-    (map.nodes.get(&context.id)).is_some_and(|record| record.registration.host != context.host)
+    map.nodes
+        .get(&context.id)
+        .is_some_and(|record| record.registration.host != context.host)
 }
 
 pub async fn wait_until_host_is_accepted(context: &NodeContext) {

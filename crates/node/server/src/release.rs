@@ -7,8 +7,8 @@
 //! node also offers each other group that it stores without being its source, and deletes nothing
 //! of those.
 
-use crate::checkpoint::{GroupRecord, infer_group_record};
-use crate::collector::{delete_confirmed_dead, select_dead};
+use crate::checkpoint::GroupRecord;
+use crate::collector::{delete_confirmed_dead, delete_projections, select_dead};
 use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::error::MaintenanceError;
 use crate::settlement::settle_map;
@@ -23,11 +23,9 @@ use coravel_types::{
     ProjectionHeader, SegmentId, Slot,
 };
 use futures::StreamExt;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
-use tokio::sync::watch;
 use tokio::time::timeout;
 
 /// Released groups are listed again this often, for uploads that committed after the release.
@@ -36,27 +34,6 @@ const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// Bounds the listings in memory. Fewer silent owners than this delay no other owner's groups.
 const MAX_CONCURRENT_OWNERS: usize = 16;
-
-/// Orders the deletion of a released group before a new assignment of that group.
-///
-/// The release sets the fence, then checks the map, deletes and clears the fence. A task that
-/// has seen the group assigned waits for the fence before it relies on a stored projection. So either
-/// the release sees the assignment, or the task sees the deletion.
-#[derive(Default)]
-pub struct ReleaseFence(watch::Sender<BTreeSet<GroupId>>);
-
-impl ReleaseFence {
-    pub async fn wait_for_deletion(&self, group: GroupId) {
-        if self.0.borrow().contains(&group) {
-            drop(
-                self.0
-                    .subscribe()
-                    .wait_for(|fenced| !fenced.contains(&group))
-                    .await,
-            );
-        }
-    }
-}
 
 /// Returns whether `map` releases `node` from a group that it owned under `record`.
 ///
@@ -70,8 +47,31 @@ fn is_released(
     record: GroupRecord,
 ) -> bool {
     map.version.incarnation == record.incarnation
-        && (map.get_assignment(group, slot)).is_some_and(|current| current.epoch > record.epoch)
+        && map
+            .get_assignment(group, slot)
+            .is_some_and(|current| current.epoch > record.epoch)
         && map.list_sources(group, slot).all(|source| source != node)
+}
+
+/// Returns the record of a stored group that a lost checkpoint listed. If the catalog has never been
+/// restored, only the incarnation of `map` can have assigned it.
+/// Otherwise the record permits only a release by a move that follows the node's first map of it.
+fn infer_group_record(context: &NodeContext, map: &ClusterMap) -> Option<GroupRecord> {
+    let endpoint = context.view.get_endpoint();
+    let is_only_incarnation = endpoint.get_superseded_incarnations().is_empty();
+    let epoch = if is_only_incarnation {
+        CommitIndex(0)
+    } else {
+        let first = context.safety_record.get_first_map_version();
+        first
+            .filter(|version| version.incarnation == map.version.incarnation)?
+            .index
+    };
+    Some(GroupRecord {
+        incarnation: map.version.incarnation,
+        epoch,
+        watermark: CommitIndex(0),
+    })
 }
 
 /// Returns the assignment after which `map` can release the node from `group`. A catalog with a lease
@@ -105,8 +105,9 @@ pub fn list_unassigned_groups(context: &NodeContext, map: &ClusterMap) -> Vec<Gr
     };
     let is_unassigned = |&group: &GroupId| {
         let record = find_group_record(context, map, group);
-        map.list_sources(group, slot).all(|it| it != context.id)
-            && !record.is_some_and(|it| is_released(map, context.id, slot, group, it))
+        map.list_sources(group, slot)
+            .all(|source| source != context.id)
+            && !record.is_some_and(|record| is_released(map, context.id, slot, group, record))
     };
     let groups = context.maintenance_store.list_groups();
     groups.into_iter().filter(is_unassigned).collect()
@@ -144,26 +145,37 @@ async fn release_groups(context: &NodeContext, confirmed_groups: &mut ConfirmedG
     };
     let map = context.view.get_map();
     let incarnation = map.version.incarnation;
-    let mut releases: Vec<_> = (context.maintenance_store.list_groups().into_iter())
-        .filter(|&group| map.list_sources(group, slot).all(|it| it != context.id))
+    let mut releases: Vec<_> = context
+        .maintenance_store
+        .list_groups()
+        .into_iter()
+        .filter(|&group| {
+            map.list_sources(group, slot)
+                .all(|source| source != context.id)
+        })
         .filter_map(|group| {
             let successor = map.get_assignment(group, slot)?;
             let record = find_group_record(context, &map, group);
-            Some(Release {
+            Some(GroupHandover {
                 context,
                 slot,
                 group,
-                record: record.filter(|&it| is_released(&map, context.id, slot, group, it)),
+                record: record.filter(|&record| is_released(&map, context.id, slot, group, record)),
                 successor,
                 map_version: map.version,
             })
         })
         .collect();
     drop(map);
-    let get_assignment = |it: &Release| (incarnation, it.successor, it.record.is_some());
-    releases.retain(|it| confirmed_groups.get(&it.group) != Some(&get_assignment(it)));
-    let offered_count = releases.iter().filter(|it| it.record.is_none()).count();
-    (context.offered_group_count).store(offered_count as u32, Ordering::Relaxed);
+    let get_assignment =
+        |release: &GroupHandover| (incarnation, release.successor, release.record.is_some());
+    releases
+        .retain(|release| confirmed_groups.get(&release.group) != Some(&get_assignment(release)));
+    let offered_count = releases
+        .iter()
+        .filter(|release| release.record.is_none())
+        .count();
+    context.offers.lock().group_count = offered_count as u32;
     // First, because each request to an owner that is down can take `CONFIRMATION_TIMEOUT`.
     let mut offered_bytes = Vec::new();
     for offer in &releases {
@@ -174,7 +186,7 @@ async fn release_groups(context: &NodeContext, confirmed_groups: &mut ConfirmedG
             }
         }
     }
-    *context.offered_bytes.lock() = offered_bytes;
+    context.offers.lock().live_bytes = offered_bytes;
     let mut releases_by_owner = BTreeMap::<_, Vec<_>>::new();
     for release in &releases {
         let owner = release.successor.owner;
@@ -191,7 +203,7 @@ async fn release_groups(context: &NodeContext, confirmed_groups: &mut ConfirmedG
 
 /// Transfers the groups of one owner in turn, until that owner does not answer. Returns the
 /// releases that are complete.
-async fn transfer_groups<'a>(releases: Vec<&'a Release<'a>>) -> Vec<&'a Release<'a>> {
+async fn transfer_groups<'a>(releases: Vec<&'a GroupHandover<'a>>) -> Vec<&'a GroupHandover<'a>> {
     let (mut transferred, mut last_failure) = (Vec::new(), None);
     for &release in &releases {
         let (context, group) = (release.context, release.group);
@@ -202,8 +214,9 @@ async fn transfer_groups<'a>(releases: Vec<&'a Release<'a>>) -> Vec<&'a Release<
         let Err(error) = release.transfer_projections().await else {
             transferred.push(release);
             let is_offer = release.record.is_none();
-            (context.offered_group_count).fetch_sub(is_offer.into(), Ordering::Relaxed);
-            (context.offered_bytes.lock()).retain(|&(offered, _)| offered != group);
+            let mut offers = context.offers.lock();
+            offers.group_count -= u32::from(is_offer);
+            offers.live_bytes.retain(|&(offered, _)| offered != group);
             continue;
         };
         let is_unreachable = matches!(
@@ -223,7 +236,7 @@ async fn transfer_groups<'a>(releases: Vec<&'a Release<'a>>) -> Vec<&'a Release<
     transferred
 }
 
-struct Release<'a> {
+struct GroupHandover<'a> {
     context: &'a NodeContext,
     slot: Slot,
     group: GroupId,
@@ -236,7 +249,7 @@ struct Release<'a> {
     map_version: MapVersion,
 }
 
-impl Release<'_> {
+impl GroupHandover<'_> {
     async fn sum_live_bytes(&self) -> Result<u64, MaintenanceError> {
         let (context, group) = (self.context, self.group);
         let listing = context.maintenance_store.list_segments(group).await?;
@@ -263,7 +276,8 @@ impl Release<'_> {
                 deleted_count +=
                     delete_confirmed_dead(context, &select_dead(&verdicts), "orphan").await?;
             }
-            let live: Vec<_> = (verdicts.iter())
+            let live: Vec<_> = verdicts
+                .iter()
                 .filter_map(|(_, verdict)| match verdict {
                     Verdict::Live(live) => Some(live.descriptor.to_header(self.slot)),
                     _ => None,
@@ -304,7 +318,8 @@ impl Release<'_> {
             &request,
             StreamOptions::default(),
         );
-        let reply: StoredProjections = (timeout(CONFIRMATION_TIMEOUT, call).await)
+        let reply: StoredProjections = timeout(CONFIRMATION_TIMEOUT, call)
+            .await
             .map_err(|_| MaintenanceError::ConfirmationTimeout(CONFIRMATION_TIMEOUT))??;
         let confirmed = headers.iter().zip(reply.is_stored);
         Ok(confirmed
@@ -337,9 +352,10 @@ impl Release<'_> {
         let is_unchanged = is_released(&map, context.id, slot, group, record)
             && map.get_assignment(group, slot) == Some(successor);
         drop(map);
-        let result = match is_unchanged {
-            true => context.delete_projections(segments, "released").await,
-            false => Err(MaintenanceError::StaleMap),
+        let result = if is_unchanged {
+            delete_projections(context, segments, "released").await
+        } else {
+            Err(MaintenanceError::StaleMap)
         };
         context
             .release_fence

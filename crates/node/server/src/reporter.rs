@@ -95,11 +95,11 @@ fn build_report(
     let repairer = &context.repairer;
     let planner = context.planner.lock();
     let backlog = planner.summarize_backlog();
+    let offers = context.offers.lock().clone();
     let mut report = NodeReport {
         boot_id,
-        offered_group_count: (context.offered_group_count)
-            .load(std::sync::atomic::Ordering::Relaxed),
-        offered_bytes: context.offered_bytes.lock().clone(),
+        offered_group_count: offers.group_count,
+        offered_bytes: offers.live_bytes,
         max_feature_level: context.safety_record.get_max_feature_level(),
         seen_indexes: context.checkpointer.state.lock().seen_indexes.clone(),
         map_version: planner.get_map_version(),
@@ -115,10 +115,10 @@ fn build_report(
             in_flight_count: repairer.get_in_flight_count(),
             restored_bytes: repairer.get_restored_bytes(),
             // Concurrent repairs finish together, so an estimate needs the bytes before commit.
-            pending_bytes: (backlog
+            pending_bytes: backlog
                 .pending_bytes
-                .saturating_sub(repairer.get_uncommitted_bytes()))
-            .max(backlog.pending_count),
+                .saturating_sub(repairer.get_uncommitted_bytes())
+                .max(backlog.pending_count),
             bytes_per_second: rate.estimate_rate(Instant::now(), repairer.get_received_bytes()),
             ..backlog
         },

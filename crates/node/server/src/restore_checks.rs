@@ -3,14 +3,13 @@
 
 use crate::context::NodeContext;
 use crate::error::MaintenanceError;
-use crate::reconciler::handle_rollback;
 use coravel_protocol::head::has_catalog_lease;
-use coravel_rpc::{NodeClient, RestoreReports};
+use coravel_rpc::NodeClient;
 use coravel_service::{ProblemKind, Readiness};
+use coravel_types::CommitIndex;
 use coravel_types::Identity;
 use std::convert::Infallible;
 use std::time::Duration;
-use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 const RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -18,13 +17,6 @@ const HISTORY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const INCARNATION_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// Deletions within this time share one confirmation of the incarnation.
 const INCARNATION_CHECK_INTERVAL: Duration = Duration::from_secs(10);
-
-#[derive(Default)]
-pub struct RestoreChecks {
-    /// The expiry time and the result of the last `NodeClient::confirm_incarnation`.
-    last_check: Mutex<Option<(Instant, bool)>>,
-    reports: Mutex<RestoreReports>,
-}
 
 /// Records a rollback unless the catalog still has the last commit that the node has seen.
 pub async fn check_commit_history(context: &NodeContext) -> Result<(), MaintenanceError> {
@@ -75,12 +67,14 @@ pub async fn confirm_incarnation(context: &NodeContext) -> bool {
     }
     let nodes = NodeClient::new(context.view.clone());
     let reports = &mut *context.restore_checks.reports.lock().await;
-    let is_confirmed =
-        (nodes.confirm_incarnation(context.id, INCARNATION_CHECK_TIMEOUT, reports)).await;
-    let validity = match is_confirmed {
-        true => INCARNATION_CHECK_INTERVAL,
+    let is_confirmed = nodes
+        .confirm_incarnation(context.id, INCARNATION_CHECK_TIMEOUT, reports)
+        .await;
+    let validity = if is_confirmed {
+        INCARNATION_CHECK_INTERVAL
+    } else {
         // Timeouts then delay a caller for at most half of the time.
-        false => start.elapsed(),
+        start.elapsed()
     };
     *last_check = Some((Instant::now() + validity, is_confirmed));
     is_confirmed
@@ -91,7 +85,7 @@ pub async fn wait_for_confirmed_incarnation(context: &NodeContext, readiness: &R
         let reports = context.restore_checks.reports.lock().await;
         let names = reports
             .list_witnesses()
-            .map(|it| Identity::Node(it).to_string());
+            .map(|witness| Identity::Node(witness).to_string());
         let witnesses = Vec::from_iter(names).join(", ");
         drop(reports);
         let problem = (!witnesses.is_empty()).then(|| {
@@ -106,4 +100,18 @@ pub async fn wait_for_confirmed_incarnation(context: &NodeContext, readiness: &R
         sleep(RETRY_DELAY).await;
     }
     readiness.set_problem(ProblemKind::UnconfirmedCatalog, None);
+}
+
+/// A linearizable read went backwards, so the catalog has lost commits, which takes two old disks.
+/// It will reuse their indexes, and declare their segments dead when their leases close.
+pub fn handle_rollback(context: &NodeContext, incarnation: coravel_types::CatalogIncarnation) {
+    tracing::error!(
+        %incarnation,
+        "the catalog has lost commits; deleting nothing until it is restored from a backup"
+    );
+    context.update_planner(|planner| planner.discard_commits(CommitIndex(0)));
+    context
+        .safety_record
+        .set_rolled_back_incarnation(incarnation);
+    context.wakeups.checkpoint.notify_one();
 }

@@ -3,8 +3,8 @@
 use crate::checkpoint::{ScrubPosition, wait_until_due};
 use crate::context::NodeContext;
 use crate::error::MaintenanceError;
+use crate::missing_projections::{add_damaged_segment, find_missing};
 use crate::planner::Planner;
-use crate::reconciler::{add_damaged_segment, find_missing};
 use crate::scrub_pacer::ScrubPacer;
 use crate::sweep::{SweepScope, sweep_orphans};
 use coravel_protocol::command::CatalogPosition;
@@ -172,8 +172,9 @@ async fn run_reverification_pass(
     let store = &context.maintenance_store;
     let copies = context.planner.lock().list_copies_to_verify();
     failures.retain(|segment, _| copies.contains_key(segment));
-    let record_copy =
-        |segment, copy| context.update_planner(|it| it.record_verification(segment, copy));
+    let record_copy = |segment, copy| {
+        context.update_planner(|planner| planner.record_verification(segment, copy))
+    };
     let Some(slot) = store.get_slot().filter(|_| !copies.is_empty()) else {
         context.update_planner(Planner::rotate_parked_segments);
         return Ok(());
@@ -184,7 +185,9 @@ async fn run_reverification_pass(
     let mut candidates = Vec::new();
     for ((segment, copy), presence) in copies.into_iter().zip(presences) {
         let is_delayed = copy != CopyState::Suspect
-            && (failures.get(&segment)).is_some_and(|it| it.retry_at > Instant::now());
+            && failures
+                .get(&segment)
+                .is_some_and(|failure| failure.retry_at > Instant::now());
         match presence {
             Presence::Absent => record_copy(segment, CopyState::Absent),
             Presence::Damaged if is_delayed => {}
@@ -208,7 +211,9 @@ async fn run_reverification_pass(
         };
         record_copy(segment, copy);
         let now = Instant::now();
-        let first_failure_at = failures.get(&segment).map_or(now, |it| it.first_failure_at);
+        let first_failure_at = failures
+            .get(&segment)
+            .map_or(now, |failure| failure.first_failure_at);
         // An intact copy is rewritten as soon as the disk has space.
         let delay = match copy {
             CopyState::Undurable => Duration::ZERO,
@@ -279,12 +284,15 @@ impl<'a> Scrub<'a> {
             return Ok(None);
         };
         let incarnation = map.version.incarnation;
-        let mut later_groups = (map.list_groups()).skip_while(|&(group, _)| group < saved.group);
+        let mut later_groups = map
+            .list_groups()
+            .skip_while(|&(group, _)| group < saved.group);
         let owned = later_groups.find(|(_, assignments)| assignments[slot.to_index()].owner == id);
         Ok(owned.map(|(group, _)| {
-            let cursor = match (saved.incarnation, saved.group) == (incarnation, group) {
-                true => saved.cursor,
-                false => IndexCursor::default(),
+            let cursor = if (saved.incarnation, saved.group) == (incarnation, group) {
+                saved.cursor
+            } else {
+                IndexCursor::default()
             };
             (
                 slot,
@@ -396,7 +404,8 @@ impl<'a> Scrub<'a> {
                 self.summary.damaged_count += 1;
                 // Only a scrub without a rate limit waits for its repairs.
                 if self.pacer.is_none() && self.damaged.len() < MAX_TRACKED_DAMAGE_COUNT {
-                    (self.context).update_planner(|it| it.expect_attempt(segment.descriptor.id));
+                    self.context
+                        .update_planner(|planner| planner.expect_attempt(segment.descriptor.id));
                     self.damaged.push(segment);
                 }
             }
@@ -459,7 +468,9 @@ impl<'a> Scrub<'a> {
 
     fn awaits_any_attempt(&self) -> bool {
         let planner = self.context.planner.lock();
-        (self.damaged.iter()).any(|segment| planner.awaits_attempt(segment))
+        self.damaged
+            .iter()
+            .any(|segment| planner.awaits_attempt(segment))
     }
 
     /// Removes the segments that the node no longer lacks from `damaged`. Returns its backlog.

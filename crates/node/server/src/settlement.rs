@@ -25,7 +25,10 @@ pub struct UnsettledAssignment(GroupId);
 pub async fn settle_map(context: &NodeContext, urgency: Urgency) -> Result<(), MaintenanceError> {
     let version = context.view.get_map().version;
     let catalog = context.view.get_catalog();
-    let settled = (catalog.run_settled_query(GetPosition {}, urgency).await?).map_version;
+    let settled = catalog
+        .run_settled_query(GetPosition {}, urgency)
+        .await?
+        .map_version;
     // Otherwise the node's map is from commits that the catalog has lost.
     if !settled.includes_version(version) || context.view.wait_for_version(settled).await.is_err() {
         return Err(MaintenanceError::StaleMap);
@@ -51,7 +54,9 @@ pub async fn wait_for_settled_assignment(
     slot: Slot,
 ) -> Result<(), UnsettledAssignment> {
     let map = context.view.get_map();
-    let epoch = (map.get_assignment(group, slot)).map(|assignment| assignment.epoch);
+    let epoch = map
+        .get_assignment(group, slot)
+        .map(|assignment| assignment.epoch);
     let Some(version) = get_required_version(&map, epoch) else {
         return Ok(());
     };
@@ -60,7 +65,8 @@ pub async fn wait_for_settled_assignment(
         return Ok(());
     }
     let settlement = context.safety_record.wait_for_settled_map(version);
-    (Box::pin(timeout(ASSIGNMENT_TIMEOUT, settlement)).await)
+    Box::pin(timeout(ASSIGNMENT_TIMEOUT, settlement))
+        .await
         .map_err(|_| UnsettledAssignment(group))
 }
 
@@ -71,7 +77,9 @@ pub async fn settle_assignments(context: &NodeContext) -> Infallible {
         let map = maps.borrow_and_update().clone();
         let slot = context.view.get_certified_slot(context.id.operator).ok();
         let epochs = map.list_groups().filter_map(|(group, assignments)| {
-            let is_source = (map.list_sources(group, slot?)).any(|source| source == context.id);
+            let is_source = map
+                .list_sources(group, slot?)
+                .any(|source| source == context.id);
             is_source.then_some(assignments[slot?.to_index()].epoch)
         });
         let version = get_required_version(&map, epochs.max());

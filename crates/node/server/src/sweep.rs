@@ -4,17 +4,17 @@
 //! omits the records that an earlier one found live, unless the node may have missed an entry
 //! (journal/background-cost.md).
 
-use crate::checkpoint::{SweepMark, wait_until_due};
+use crate::checkpoint::{DEFERRED_SWEEP_TIME, SweepMark, wait_until_due};
 use crate::collector::{DELETION_BATCH_SIZE, delete_confirmed_dead, select_dead};
 use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::erasure_sweeps::UnknownSegments;
 use crate::error::MaintenanceError;
 use crate::restore_checks::wait_for_confirmed_incarnation;
-use coravel_protocol::query::{IndexCursor, ListGroupChanges, Verdict};
+use coravel_protocol::query::Verdict;
 use coravel_service::Readiness;
-use coravel_store::LogPosition;
+use coravel_store::{LogPosition, StoreError};
 use coravel_types::{GroupId, SegmentId};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::{Duration, SystemTime};
 use tokio::time::sleep;
@@ -22,16 +22,13 @@ use tokio::time::sleep;
 /// Limits the periodic sweep's load on the disk and on the catalog.
 const BATCH_DELAY: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
-/// A group that may have an orphan is swept whole at least once in this many sweeps.
+/// Each group is swept whole at least once in this many sweeps.
 const ROTATION_SWEEP_COUNT: usize = 64;
-/// As `last_sweep_end`, records across a restart that deletions are pending.
-pub const DEFERRED_SWEEP_TIME: SystemTime = SystemTime::UNIX_EPOCH;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SweepScope {
     AllRecords,
-    /// The records that no sweep has found live, and those of the rotation's next groups that may
-    /// have an orphan.
+    /// The records that no sweep has found live, and those of the rotation's next groups.
     Changes,
 }
 
@@ -44,7 +41,9 @@ struct Sweep<'a> {
     /// By group, the first record that was not live, or else the end of the listing.
     next_starts: BTreeMap<GroupId, LogPosition>,
     deleted_count: u64,
-    /// `None` if no erasure awaits the sweep, and once it could not list a group or delete a projection.
+    /// False once it could not list a group or delete a projection.
+    is_complete: bool,
+    /// `None` if no erasure awaits the sweep.
     unknown_segments: Option<UnknownSegments>,
 }
 
@@ -58,8 +57,9 @@ pub async fn sweep_periodically(context: &NodeContext, readiness: &Readiness) ->
         tokio::select! {
             () = wait_until_due(last_end, interval) => {}
             () = context.wakeups.sweep.notified() => {
+                context.erasure_sweeps.lock().is_running = true;
                 state.lock().last_sweep_end = DEFERRED_SWEEP_TIME;
-                context.checkpointer.write_checkpoint(context).await;
+                context.write_checkpoint().await;
                 wait_for_confirmed_incarnation(context, readiness).await;
             }
         }
@@ -69,7 +69,10 @@ pub async fn sweep_periodically(context: &NodeContext, readiness: &Readiness) ->
             Ok(age) if age <= interval => SweepScope::Changes,
             _ => SweepScope::AllRecords,
         };
-        match sweep_orphans(context, scope, BATCH_DELAY).await {
+        context.erasure_sweeps.lock().is_running = scope == SweepScope::AllRecords;
+        let result = sweep_orphans(context, scope, BATCH_DELAY).await;
+        context.erasure_sweeps.lock().is_running = false;
+        match result {
             Ok(_) => state.lock().last_sweep_end = SystemTime::now(),
             Err(error) => {
                 tracing::warn!(%error, "the orphan sweep failed");
@@ -86,7 +89,7 @@ pub async fn sweep_orphans(
     scope: SweepScope,
     batch_delay: Duration,
 ) -> Result<u64, MaintenanceError> {
-    let state = &context.checkpointer.state;
+    let (state, started_at) = (&context.checkpointer.state, SystemTime::now());
     let requested_cause = context.erasure_sweeps.lock().get_requested_cause();
     let erasure_cause = requested_cause.filter(|_| scope == SweepScope::AllRecords);
     let mut sweep = Sweep {
@@ -96,6 +99,7 @@ pub async fn sweep_orphans(
         dead: Vec::new(),
         next_starts: BTreeMap::new(),
         deleted_count: 0,
+        is_complete: true,
         unknown_segments: erasure_cause.map(|_| UnknownSegments::new()),
     };
     let mut last_whole_group = state.lock().get_sweep_progress().last_whole_group;
@@ -103,10 +107,6 @@ pub async fn sweep_orphans(
     let first_index = groups.partition_point(|group| *group <= last_whole_group);
     groups.rotate_left(first_index);
     let min_whole_count = groups.len().div_ceil(ROTATION_SWEEP_COUNT);
-    let live_groups = match scope {
-        SweepScope::Changes => find_fully_live_groups(context, &groups).await?,
-        SweepScope::AllRecords => BTreeSet::new(),
-    };
     let (mut marks, mut listed_count) = (Vec::new(), 0);
     for (index, group) in groups.into_iter().enumerate() {
         // One query costs the catalog little more than none, so the rotation fills at least that.
@@ -115,8 +115,7 @@ pub async fn sweep_orphans(
             last_whole_group = group;
         }
         let mark = prepare_mark(context, group);
-        let is_whole =
-            scope == SweepScope::AllRecords || (is_rotation_due && !live_groups.contains(&group));
+        let is_whole = scope == SweepScope::AllRecords || is_rotation_due;
         let start = mark.filter(|_| !is_whole);
         let start = start.map(SweepMark::get_position).unwrap_or_default();
         listed_count += sweep.sweep_group(group, start).await?;
@@ -125,13 +124,14 @@ pub async fn sweep_orphans(
     sweep.check_batch().await?;
     sweep.delete_dead().await?;
     if let Some(cause) = erasure_cause {
-        context
-            .erasure_sweeps
-            .lock()
-            .record_sweep(cause, sweep.unknown_segments);
+        let unknown = sweep.unknown_segments.filter(|_| sweep.is_complete);
+        context.erasure_sweeps.lock().record_sweep(cause, unknown);
     }
     let mut state = state.lock();
     let progress = state.get_sweep_progress();
+    if scope == SweepScope::AllRecords && sweep.is_complete {
+        progress.last_full_sweep_start = Some(started_at);
+    }
     progress.last_whole_group = last_whole_group;
     for (group, mark) in marks {
         // A mark that was cleared during the sweep stays so.
@@ -145,47 +145,6 @@ pub async fn sweep_orphans(
     }
     context.metrics.sweep_passes.inc();
     Ok(sweep.deleted_count)
-}
-
-/// Returns those of `groups` of which every stored projection is live: the node has all that are,
-/// and no more than their number. A wrong result only postpones a deletion.
-async fn find_fully_live_groups(
-    context: &NodeContext,
-    groups: &[GroupId],
-) -> Result<BTreeSet<GroupId>, MaintenanceError> {
-    let incarnation = context.planner.lock().get_map_version().incarnation;
-    let (mut stored_counts, mut watermarks) = (BTreeMap::new(), Vec::new());
-    for &group in groups {
-        // The watermark precedes the count, which then includes every segment that it covers.
-        let watermark = context.planner.lock().get_watermark(group);
-        if let Some(complete_through) = watermark
-            && let Ok(Some(count)) = context.maintenance_store.count_projections(group).await
-        {
-            stored_counts.insert(group, count as u64);
-            let cursor = IndexCursor {
-                complete_through,
-                partial: None,
-            };
-            watermarks.push((group, cursor));
-        }
-    }
-    let list_changes = |cursors| {
-        context.view.get_catalog().run_query(ListGroupChanges {
-            incarnation,
-            cursors,
-            max_count: 0,
-        })
-    };
-    let starts = (stored_counts.keys()).map(|&group| (group, IndexCursor::default()));
-    let totals = list_changes(starts.collect()).await?;
-    let changes = list_changes(watermarks).await?;
-    for page in changes.pages {
-        stored_counts.remove(&page.group);
-    }
-    let pages = (totals.pages.iter())
-        .filter(|_| changes.position.incarnation == incarnation)
-        .filter(|page| stored_counts.get(&page.group) == Some(&page.live_count));
-    Ok(pages.map(|page| page.group).collect())
 }
 
 /// Returns the group's mark, which starts anew with each assignment and catalog incarnation. A
@@ -219,7 +178,7 @@ impl Sweep<'_> {
             Ok(listing) => listing,
             Err(error) => {
                 tracing::error!(%group, %error, "the orphan sweep failed to list a group, and skips it");
-                self.unknown_segments = None;
+                self.is_complete = false;
                 return Ok(0);
             }
         };
@@ -240,7 +199,10 @@ impl Sweep<'_> {
     async fn check_batch(&mut self) -> Result<(), MaintenanceError> {
         let (segments, positions): (Vec<_>, Vec<_>) = self.batch.drain(..).unzip();
         let verdicts = self.context.fetch_verdicts(&segments).await?;
-        (self.context.metrics.swept_projections).inc_by(segments.len() as u64);
+        self.context
+            .metrics
+            .swept_projections
+            .inc_by(segments.len() as u64);
         self.dead.extend(select_dead(&verdicts));
         for ((segment, verdict), position) in verdicts.into_iter().zip(positions) {
             if let (Verdict::Unknown, Some(unknown)) = (verdict, &mut self.unknown_segments) {
@@ -260,7 +222,15 @@ impl Sweep<'_> {
         let deleted_count = delete_confirmed_dead(self.context, &dead, "orphan").await?;
         self.deleted_count += deleted_count;
         if deleted_count < dead.len() as u64 {
-            self.unknown_segments = None;
+            // The collector may have deleted the others since the listing.
+            for segment in dead {
+                let reader = self
+                    .context
+                    .maintenance_store
+                    .open_projection(segment)
+                    .await;
+                self.is_complete &= matches!(reader, Err(StoreError::NotFound));
+            }
         }
         Ok(())
     }

@@ -4,75 +4,11 @@ use crate::collector::{delete_confirmed_dead, select_dead};
 use crate::context::NodeContext;
 use crate::error::MaintenanceError;
 use coravel_protocol::query::Verdict;
-use coravel_transport::{FairQuota, QuotaPermit};
-use coravel_types::{Identity, SegmentId};
-use parking_lot::Mutex;
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-/// Further segments are left to the sweep, like those above `MAX_AGE`.
-const MAX_SEGMENT_COUNT: usize = 32_768;
-const MAX_AGE: Duration = Duration::from_hours(2);
-/// A segment is checked after this delay, and again whenever its age has grown by a quarter.
-const MIN_CHECK_DELAY: Duration = Duration::from_secs(4);
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
-
-struct Entry {
-    stored_at: Instant,
-    check_at: Instant,
-    _permit: QuotaPermit,
-}
-
-/// The segments that gateways have stored and that the node has not seen committed.
-pub struct UncommittedSegments {
-    quota: FairQuota,
-    entries: Mutex<HashMap<SegmentId, Entry>>,
-}
-
-impl Default for UncommittedSegments {
-    fn default() -> Self {
-        Self {
-            quota: FairQuota::new(MAX_SEGMENT_COUNT),
-            entries: Mutex::default(),
-        }
-    }
-}
-
-impl UncommittedSegments {
-    pub fn add_segment(&self, gateway: Identity, segment: SegmentId) {
-        if let Some(_permit) = self.quota.try_acquire(gateway, 1) {
-            let stored_at = Instant::now();
-            let check_at = stored_at + MIN_CHECK_DELAY;
-            let entry = Entry {
-                stored_at,
-                check_at,
-                _permit,
-            };
-            self.entries.lock().insert(segment, entry);
-        }
-    }
-
-    pub fn remove_segments(&self, segments: impl Iterator<Item = SegmentId>) {
-        let mut entries = self.entries.lock();
-        segments.for_each(|segment| drop(entries.remove(&segment)));
-    }
-
-    /// Returns the segments that are due, and schedules their next check.
-    fn take_due_segments(&self, now: Instant) -> Vec<SegmentId> {
-        let mut due_segments = Vec::new();
-        self.entries.lock().retain(|segment, entry| {
-            let age = now - entry.stored_at;
-            if entry.check_at <= now {
-                entry.check_at = now + MIN_CHECK_DELAY.max(age / 4);
-                due_segments.push(*segment);
-            }
-            age < MAX_AGE
-        });
-        due_segments
-    }
-}
 
 pub async fn collect_abandoned_uploads(context: &NodeContext) -> Infallible {
     loop {
@@ -88,6 +24,8 @@ async fn check_due_segments(context: &NodeContext) -> Result<(), MaintenanceErro
     let mut verdicts = context.fetch_verdicts(&segments).await?;
     verdicts.retain(|(_, verdict)| *verdict != Verdict::Retained);
     delete_confirmed_dead(context, &select_dead(&verdicts), "orphan").await?;
-    (context.uncommitted).remove_segments(verdicts.iter().map(|(segment, _)| *segment));
+    context
+        .uncommitted
+        .remove_segments(verdicts.iter().map(|(segment, _)| *segment));
     Ok(())
 }

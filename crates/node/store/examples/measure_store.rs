@@ -48,7 +48,8 @@ async fn measure_load(config: &StoreConfig, projection_count: u32) -> Result {
     const GROUP_COUNT: u16 = 100;
     drop(ProjectionStore::open(config).await?);
     for group in 0..GROUP_COUNT {
-        let segments = (0..projection_count / u32::from(GROUP_COUNT)).map(|it| build_id(group, it));
+        let segments =
+            (0..projection_count / u32::from(GROUP_COUNT)).map(|index| build_id(group, index));
         testing::create_sparse_group(&config.data_dir, GroupId(group), segments, 80 << 10)?;
     }
     let started_at = Instant::now();
@@ -150,7 +151,7 @@ async fn measure_transfers(config: &StoreConfig, segment_size: usize, total_size
     )
     .await?;
     store
-        .erase_projections(segments.iter().map(|it| it.0.id).collect())
+        .erase_projections(segments.iter().map(|segment| segment.0.id).collect())
         .await?;
     measure_phase(
         "restore, with BLAKE3",
@@ -190,7 +191,7 @@ async fn measure_transfers(config: &StoreConfig, segment_size: usize, total_size
         |chunk| async move {
             let items: Vec<_> = chunk
                 .iter()
-                .map(|it| BatchItem::from_segment(it.0))
+                .map(|segment| BatchItem::from_segment(segment.0))
                 .collect();
             let mut batch = store.read_batch(&items, WorkClass::Repair, BATCH_SIZE);
             while let Some(reader) = batch.open_next().await {

@@ -80,7 +80,9 @@ impl ProjectionStore {
         let plan_item = |item: &BatchItem| {
             let stripes = usize::from(item.stripes.start)..usize::from(item.stripes.end);
             let header = self.get_slot().map(|slot| item.segment.to_header(slot));
-            let mut plan = (header.map(|it| ReadPlan::new(it, [stripes]))).unwrap_or_default();
+            let mut plan = header
+                .map(|header| ReadPlan::new(header, [stripes]))
+                .unwrap_or_default();
             plan.reserved_size = Some(read_ahead_size as u64);
             plan.allows_cache = allows_cache(class);
             PlannedItem {
@@ -124,14 +126,19 @@ impl ProjectionStore {
             self.bind_slot(header.slot).await?;
         }
         let group = self.load_group(group).await?;
-        let mut records = records.into_iter().map(|it| it.record).peekable();
+        let mut records = records
+            .into_iter()
+            .map(|incoming| incoming.record)
+            .peekable();
         while records.peek().is_some() {
             let (mut commit, mut size) = (Vec::<Record>::new(), 0);
             while let Some(record) = records.next_if(|_| size < MAX_APPEND_SIZE) {
                 size += record.get_size();
                 commit.push(record);
             }
-            let sizes = commit.iter().map(|it| (it.prefix.segment, it.get_size()));
+            let sizes = commit
+                .iter()
+                .map(|record| (record.prefix.segment, record.get_size()));
             self.check_repair_space(group.id, sizes)?;
             group
                 .append_records(commit, ExistingCopy::Replace, class)
@@ -163,7 +170,10 @@ impl BatchReader {
         if self.store.class < WorkClass::Repair || !self.store.is_disk_slow() {
             return None;
         }
-        let sizes = (self.later_items.iter()).map(|item| item.get_prefetch_size(true));
+        let sizes = self
+            .later_items
+            .iter()
+            .map(|item| item.get_prefetch_size(true));
         let budget = &self.store.shared.long_run_budget;
         let size =
             (sizes.sum::<u64>().min(MAX_LONG_RUN_SIZE)).min(budget.available_permits() as u64);
@@ -173,8 +183,9 @@ impl BatchReader {
 
     fn start_window(&mut self) {
         let permit = self.reserve_long_run();
-        let max_size =
-            (permit.as_ref()).map_or(self.read_ahead_size, |permit| permit.num_permits() as u64);
+        let max_size = permit
+            .as_ref()
+            .map_or(self.read_ahead_size, |permit| permit.num_permits() as u64);
         let (mut prefetches, mut window_size) = (Vec::new(), 0);
         while let Some(item) = self.later_items.front() {
             let (segment, size) = (item.segment, item.get_prefetch_size(permit.is_some()));
@@ -191,7 +202,7 @@ impl BatchReader {
             self.window
                 .extend(self.later_items.pop_front().map(|item| (item, receiver)));
         }
-        let Some(group) = prefetches.first().map(|it| it.segment.group) else {
+        let Some(group) = prefetches.first().map(|prefetch| prefetch.segment.group) else {
             return;
         };
         let store = self.store.clone();

@@ -198,9 +198,10 @@ mod tests {
             assert_eq!(Metadata::from_bytes(&original), Ok(metadata));
             for _ in 0..100 {
                 let mut bytes = original.clone();
-                let offset = match random.random() {
-                    true => random.random_range(0..FIXED_SIZE),
-                    false => random.random_range(0..bytes.len()),
+                let offset = if random.random() {
+                    random.random_range(0..FIXED_SIZE)
+                } else {
+                    random.random_range(0..bytes.len())
                 };
                 match random.random_range(0..4) {
                     0 => bytes.truncate(offset),

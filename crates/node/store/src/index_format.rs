@@ -119,7 +119,10 @@ pub fn encode_frame(group: GroupId, offset: u64, entries: &[Entry], tail: Positi
     let mut frame = Buffer::allocate_page_aligned(get_frame_size(entries.len()) as usize);
     let (covered, trailer) = frame.split_at_mut(HEADER_SIZE + entries.len() * ENTRY_SIZE);
     covered[..HEADER_SIZE].copy_from_slice(&header);
-    for (entry, bytes) in (entries.iter()).zip(covered[HEADER_SIZE..].chunks_mut(ENTRY_SIZE)) {
+    for (entry, bytes) in entries
+        .iter()
+        .zip(covered[HEADER_SIZE..].chunks_mut(ENTRY_SIZE))
+    {
         entry.write_bytes(bytes);
     }
     trailer.fill(0);

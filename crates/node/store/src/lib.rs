@@ -1,7 +1,7 @@
 //! Durable, write-once storage of projections on one disk.
 //!
 //! Each placement group appends its projections as records to extent files, and keeps an index
-//! that can be rebuilt from them. `docs/store.md` describes the format and the rules that make it
+//! that can be rebuilt from them. `docs/internals/store.md` describes the rules that make it
 //! safe against crashes.
 
 mod batch;

@@ -133,7 +133,8 @@ impl LocationTable {
 
     /// Returns the locations for which `is_selected` holds, sorted.
     pub fn list_locations(&self, is_selected: impl Fn(&Location) -> bool) -> Vec<Location> {
-        let mut locations: Vec<_> = (self.select_entries(&is_selected))
+        let mut locations: Vec<_> = self
+            .select_entries(&is_selected)
             .map(|(_, location)| location)
             .collect();
         locations.sort_unstable();
@@ -174,7 +175,9 @@ impl LocationTable {
         for (key, bits) in changes {
             let earlier_count = remainder.iter().take_while(|entry| entry.0 < key).count();
             merged.extend_from_slice(&remainder[..earlier_count]);
-            let is_replaced = remainder.get(earlier_count).is_some_and(|it| it.0 == key);
+            let is_replaced = remainder
+                .get(earlier_count)
+                .is_some_and(|entry| entry.0 == key);
             remainder = &remainder[earlier_count + usize::from(is_replaced)..];
             merged.extend((bits != 0).then_some((key, bits)));
         }
@@ -196,8 +199,10 @@ impl LocationTable {
 
     fn set_key(&mut self, key: u64, location: Option<Location>) -> Option<Location> {
         let previous = self.find_key(key);
-        (self.changes).insert(key, location.map_or(0, Location::to_bits));
-        let get_size = |location: Option<Location>| location.map_or(0, |it| it.span.get_size());
+        self.changes
+            .insert(key, location.map_or(0, Location::to_bits));
+        let get_size =
+            |location: Option<Location>| location.map_or(0, |location| location.span.get_size());
         self.record_bytes = self.record_bytes + get_size(location) - get_size(previous);
         self.record_count += usize::from(location.is_some());
         self.record_count -= usize::from(previous.is_some());
@@ -214,7 +219,8 @@ impl LocationTable {
         };
         let sorted = self.sorted.iter().copied().filter_map(select);
         let changed = self.changes.iter().map(|(key, bits)| (*key, *bits));
-        (sorted.filter(|(key, _)| !self.changes.contains_key(key)))
+        sorted
+            .filter(|(key, _)| !self.changes.contains_key(key))
             .chain(changed.filter_map(select))
     }
 }

@@ -86,8 +86,8 @@ impl ProjectionStore {
     pub fn list_unmigrated_groups(&self) -> Vec<GroupId> {
         let groups = self.list_group_states().into_iter();
         groups
-            .filter(|it| it.has_format1_files())
-            .map(|it| it.id)
+            .filter(|group| group.has_format1_files())
+            .map(|group| group.id)
             .collect()
     }
 

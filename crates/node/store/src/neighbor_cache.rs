@@ -1,108 +1,151 @@
-//! Lets gateways' reads of neighbouring small records share one request to a slow disk.
+//! Lets gateways' reads of small records that were uploaded together share one request to a slow disk.
 //!
-//! Extents are divided into windows. The first read in a window is an ordinary one, so random reads
-//! cost no more. A read of another record there, or in the next window, reads the window whole
-//! (journal/hard-disks.md).
+//! A gateway numbers its segments consecutively, so the index shows which records arrived together.
+//! A lone read is an ordinary one, so random reads cost no more. After the read of a segment with a
+//! near number, a read also covers its adjacent records with near numbers (journal/hard-disks.md).
 
 use crate::group::Group;
 use crate::location::Span;
+use crate::reader::{MAX_GAP_SIZE, MAX_READ_SIZE};
 use bytes::Bytes;
-use coravel_types::{GroupId, WorkClass};
+use coravel_types::{GroupId, SegmentId, WorkClass};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
-/// Takes a little longer to read than a seek.
-const WINDOW_SIZE: u64 = 2 << 20;
-/// A record spans at most two windows.
-const MAX_RECORD_SIZE: u64 = WINDOW_SIZE / 4;
-/// A spinning disk needs about `LIFETIME` to read this many.
-const MAX_WINDOW_COUNT: usize = 48;
-/// From a window's first use, which bounds the age of its contents.
+const MAX_RECORD_SIZE: u64 = 512 << 10;
+/// Reads of one lease show locality if their counters differ by at most this.
+const MAX_LOCALITY_DISTANCE: u32 = 16;
+/// A run covers records whose counters differ from its first segment's by at most this.
+const MAX_RUN_DISTANCE: u32 = 128;
+/// A spinning disk needs about `LIFETIME` for this many separate reads, or for this many bytes.
+const MAX_ENTRY_COUNT: usize = 128;
+const MAX_TOTAL_SIZE: u64 = 96 << 20;
+/// From a run's first use, which bounds the age of its contents.
 const LIFETIME: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct WindowId {
-    group: GroupId,
+/// One request to the disk.
+#[derive(Clone)]
+struct Run {
+    /// The segment of its latest read.
+    segment: SegmentId,
     sequence: u32,
-    index: u64,
-}
-
-/// Holds `None` after a read error.
-type WindowContents = Arc<OnceCell<Option<Bytes>>>;
-
-struct Window {
-    id: WindowId,
-    /// The record whose read created the window. Further reads of it show no locality.
-    first_span: Span,
+    range: Range<u64>,
     created_at: Instant,
-    contents: WindowContents,
-    has_locality: bool,
+    /// `None` for a lone read. The cell holds `None` after a read error.
+    contents: Option<Arc<OnceCell<Option<Bytes>>>>,
 }
 
-/// The least recently used window is first.
+impl Run {
+    fn contains_span(&self, group: GroupId, span: Span) -> bool {
+        let range = span.get_range();
+        (self.segment.group, self.sequence) == (group, span.get_sequence())
+            && self.range.start <= range.start
+            && range.end <= self.range.end
+    }
+
+    fn get_memory_size(&self) -> u64 {
+        (self.contents.as_ref()).map_or(0, |_| self.range.end - self.range.start)
+    }
+}
+
+/// The oldest run is first.
 #[derive(Default)]
-pub(crate) struct NeighborCache(Mutex<VecDeque<Window>>);
+pub(crate) struct NeighborCache(Mutex<VecDeque<Run>>);
 
 impl NeighborCache {
     /// Returns the bytes at `span`, or `None` if the caller is to read them by themselves. They may
-    /// precede the record's write, so the caller verifies them, and reads again if that fails.
-    pub async fn read_span(&self, group: &Group, span: Span) -> Option<Bytes> {
+    /// be `LIFETIME` old, so the caller verifies them, and reads again if that fails.
+    pub async fn read_span(&self, group: &Group, segment: SegmentId, span: Span) -> Option<Bytes> {
         if span.get_size() > MAX_RECORD_SIZE {
             return None;
         }
-        let (sequence, range) = (span.get_sequence(), span.get_range());
-        let mut parts = Vec::new();
-        for index in range.start / WINDOW_SIZE..range.end.div_ceil(WINDOW_SIZE) {
-            let id = WindowId {
-                group: group.id,
-                sequence,
-                index,
-            };
-            let contents = self.use_window(id, span, !parts.is_empty())?;
-            let window = index * WINDOW_SIZE..(index + 1) * WINDOW_SIZE;
-            let read_window = async || {
-                let (_, file) = group.open_extent(WorkClass::Read, sequence).await.ok()?;
-                let buffer = file.read_range(WorkClass::Read, window.clone()).await;
-                Some(buffer.ok()?.into_bytes())
-            };
-            let bytes = contents.get_or_init(read_window).await.as_ref()?;
-            let start = (range.start.max(window.start) - window.start) as usize;
-            let end = (range.end.min(window.end) - window.start) as usize;
-            parts.push(bytes.slice_ref(bytes.get(start..end)?));
-        }
-        // A copy, so that a slow reader does not hold a whole window.
-        Some(parts.concat().into())
+        let run = self.select_run(group, segment, span);
+        let read_run = async || {
+            let extent = group.open_extent(WorkClass::Read, run.sequence).await;
+            let (_, file) = extent.ok()?;
+            let buffer = file.read_range(WorkClass::Read, run.range.clone()).await;
+            Some(buffer.ok()?.into_bytes())
+        };
+        let bytes = run
+            .contents
+            .as_ref()?
+            .get_or_init(read_run)
+            .await
+            .as_ref()?;
+        let start = (span.get_range().start - run.range.start) as usize;
+        // A copy, so that a slow reader does not hold a whole run.
+        let record = bytes.get(start..start + span.get_size() as usize)?;
+        Some(Bytes::copy_from_slice(record))
     }
 
-    /// Records a read of `span`. Returns the window's contents if it is worth reading whole.
-    fn use_window(&self, id: WindowId, span: Span, has_locality: bool) -> Option<WindowContents> {
-        let (mut windows, now) = (self.0.lock(), Instant::now());
-        windows.retain(|window| now < window.created_at + LIFETIME);
-        let is_predecessor = |window: &Window| {
-            let index = window.id.index + 1;
-            window.has_locality && id == WindowId { index, ..window.id }
-        };
-        let has_locality = has_locality || windows.iter().any(is_predecessor);
-        let position = windows.iter().position(|window| window.id == id);
-        let mut window = position
-            .and_then(|index| windows.remove(index))
-            .unwrap_or(Window {
-                id,
-                first_span: span,
-                created_at: now,
-                contents: Arc::default(),
-                has_locality,
-            });
-        window.has_locality |= has_locality || window.first_span != span;
-        let contents = window.has_locality.then(|| window.contents.clone());
-        if windows.len() == MAX_WINDOW_COUNT {
-            windows.pop_front();
+    /// Returns a run that contains `span`, which is a new one unless a cached one does.
+    fn select_run(&self, group: &Group, segment: SegmentId, span: Span) -> Run {
+        let (mut runs, now) = (self.0.lock(), Instant::now());
+        runs.retain(|run| now < run.created_at + LIFETIME);
+        let is_hit = |run: &&mut Run| run.contents.is_some() && run.contains_span(group.id, span);
+        if let Some(run) = runs.iter_mut().find(is_hit) {
+            run.segment = segment;
+            return run.clone();
         }
-        windows.push_back(window);
-        contents
+        let mut run = Run {
+            segment,
+            sequence: span.get_sequence(),
+            range: span.get_range(),
+            created_at: now,
+            contents: None,
+        };
+        if runs.iter().any(|run| have_locality(run.segment, segment)) {
+            let mut spans = list_neighbor_spans(group, segment);
+            spans.retain(|span| !runs.iter().any(|run| run.contains_span(group.id, *span)));
+            run.range = extend_range(span, spans);
+            run.contents = Some(Arc::default());
+        }
+        runs.push_back(run.clone());
+        while runs.len() > MAX_ENTRY_COUNT
+            || runs.iter().map(Run::get_memory_size).sum::<u64>() > MAX_TOTAL_SIZE
+        {
+            runs.pop_front();
+        }
+        run
     }
+}
+
+fn have_locality(first: SegmentId, second: SegmentId) -> bool {
+    let distance = first.counter.abs_diff(second.counter);
+    first.lease == second.lease && (1..=MAX_LOCALITY_DISTANCE).contains(&distance)
+}
+
+/// Returns the small records of `segment`'s group and lease within `MAX_RUN_DISTANCE`.
+fn list_neighbor_spans(group: &Group, segment: SegmentId) -> Vec<Span> {
+    let first_counter = segment.counter.saturating_sub(MAX_RUN_DISTANCE);
+    let counters = first_counter..=segment.counter.saturating_add(MAX_RUN_DISTANCE);
+    let locations =
+        counters.filter_map(|counter| group.get_location(SegmentId { counter, ..segment }));
+    let spans = locations.map(|location| location.span);
+    spans
+        .filter(|span| span.get_size() <= MAX_RECORD_SIZE)
+        .collect()
+}
+
+/// Returns the range of one read of `span` and of those of `others` that follow or else precede it.
+fn extend_range(span: Span, mut others: Vec<Span>) -> Range<u64> {
+    others.retain(|other| other.get_sequence() == span.get_sequence());
+    others.sort_unstable();
+    let (earlier, later) = others.split_at(others.partition_point(|other| *other < span));
+    let mut range = span.get_range();
+    for other in later.iter().chain(earlier.iter().rev()) {
+        let other = other.get_range();
+        let (start, end) = (range.start.min(other.start), range.end.max(other.end));
+        let is_adjacent =
+            other.start <= range.end + MAX_GAP_SIZE && range.start <= other.end + MAX_GAP_SIZE;
+        if is_adjacent && end - start <= MAX_READ_SIZE {
+            range = start..end;
+        }
+    }
+    range
 }

@@ -41,7 +41,7 @@ impl OfflineLocation {
     pub fn find_in_file(path: &Path) -> io::Result<Vec<Self>> {
         let name = path
             .file_name()
-            .and_then(|it| it.to_str())
+            .and_then(|name| name.to_str())
             .unwrap_or_default();
         if let Some(extent) = ExtentName::parse(name) {
             return Self::scan_extent(path, extent);

@@ -7,8 +7,8 @@ use coravel_runtime::copy_bypassing_cache;
 use coravel_types::{ProjectionDigests, ProjectionHeader, ProjectionVerifier, SegmentDescriptor};
 use std::ops::Range;
 
-/// A larger upload has left the CPU's cache by the time it is written (journal/upload-cost.md).
-const MAX_CACHED_UPLOAD_SIZE: u64 = 1 << 20;
+/// A larger record has left the CPU's cache by the time it is written (journal/upload-cost.md).
+const MAX_CACHED_RECORD_SIZE: u64 = 1 << 20;
 
 /// A record whose blocks arrive in stripe order.
 pub(crate) struct PartialRecord {
@@ -16,7 +16,6 @@ pub(crate) struct PartialRecord {
     record: Record,
     /// One per appended block.
     block_checksums: Vec<u64>,
-    copy_block: fn(&mut [u8], &[u8]),
 }
 
 /// The memory of one projection that is being restored. The caller bounds the total size.
@@ -37,7 +36,9 @@ pub(crate) fn find_stripes(
     first_stripe: usize,
     size: usize,
 ) -> Result<Range<usize>, StoreError> {
-    let stripes = (header.geometry).find_stripes(header.slot, first_stripe, size);
+    let stripes = header
+        .geometry
+        .find_stripes(header.slot, first_stripe, size);
     stripes.ok_or_else(|| StoreError::InvalidArgument {
         reason: format!("{size} bytes from stripe {first_stripe} are not whole blocks"),
     })
@@ -49,17 +50,7 @@ impl PartialRecord {
             header,
             record: Record::allocate(header.segment, format::get_payload_size(header) as usize),
             block_checksums: Vec::with_capacity(header.geometry.get_stripe_count()),
-            copy_block: <[u8]>::copy_from_slice,
         }
-    }
-
-    /// Unlike a repair, an upload has no computation during which it could prefetch the record.
-    pub fn for_upload(header: ProjectionHeader) -> Self {
-        let mut partial = Self::new(header);
-        if partial.record.get_size() > MAX_CACHED_UPLOAD_SIZE {
-            partial.copy_block = copy_bypassing_cache;
-        }
-        partial
     }
 
     pub fn is_complete(&self) -> bool {
@@ -76,10 +67,16 @@ impl PartialRecord {
     pub fn append_blocks(&mut self, blocks: &[u8]) -> Result<(), StoreError> {
         let (header, first_stripe) = (self.header, self.block_checksums.len());
         let stripes = find_stripes(header, first_stripe, blocks.len())?;
+        let copy_block = if self.record.get_size() > MAX_CACHED_RECORD_SIZE {
+            copy_bypassing_cache
+        } else {
+            <[u8]>::copy_from_slice
+        };
         for (index, range) in header.geometry.locate_blocks(header.slot, stripes) {
             let block = &blocks[range];
-            (self.copy_block)(&mut self.get_unwritten_bytes()[..block.len()], block);
-            (self.block_checksums).push(format::compute_block_checksum(header, index, block));
+            copy_block(&mut self.get_unwritten_bytes()[..block.len()], block);
+            self.block_checksums
+                .push(format::compute_block_checksum(header, index, block));
         }
         Ok(())
     }
@@ -121,11 +118,6 @@ impl RecordBuffer {
     /// Returns whether every block has been appended.
     pub fn is_complete(&self) -> bool {
         self.partial.is_complete()
-    }
-
-    /// Returns the memory of the blocks that are not appended yet, for a cache prefetch.
-    pub fn get_unwritten_bytes(&mut self) -> &[u8] {
-        self.partial.get_unwritten_bytes()
     }
 
     /// Copies one or more whole blocks.

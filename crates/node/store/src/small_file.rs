@@ -26,7 +26,8 @@ pub fn decode_small_file<T: DeserializeOwned>(
     bytes: &[u8],
     max_version: u16,
 ) -> Result<(T, u16), InvalidSmallFile> {
-    let (version, body) = (bytes.split_last_chunk())
+    let (version, body) = bytes
+        .split_last_chunk()
         .filter(|(covered, checksum)| compute_checksum(covered).to_be_bytes() == **checksum)
         .and_then(|(covered, _)| covered.strip_prefix(&MAGIC)?.split_first_chunk())
         .ok_or(InvalidSmallFile::Corrupt)?;

@@ -33,12 +33,14 @@ pub struct RemovedProjection {
 /// Returns the projections on the disk, sorted by segment. Files that vanish are skipped.
 pub fn list_projections(data_dir: &Path) -> Vec<StoredProjection> {
     let directories = list_paths(&data_dir.join(PROJECTIONS_DIRECTORY));
-    let locations = directories.iter().flat_map(|it| list_locations(it));
+    let locations = directories
+        .iter()
+        .flat_map(|directory| list_locations(directory));
     let segments: BTreeSet<_> = locations.map(|location| location.segment).collect();
-    (segments
+    segments
         .into_iter()
-        .map(|it| StoredProjection::new(data_dir, it)))
-    .collect()
+        .map(|segment| StoredProjection::new(data_dir, segment))
+        .collect()
 }
 
 /// Writes the index of a new group whose records of `record_size` bytes are holes, so that a start
@@ -94,7 +96,7 @@ fn list_locations(directory: &Path) -> Vec<OfflineLocation> {
         let paths = list_paths(directory);
         let files = paths
             .iter()
-            .flat_map(|it| OfflineLocation::find_in_file(it));
+            .flat_map(|path| OfflineLocation::find_in_file(path));
         let locations = files.flatten().collect();
         if list_paths(directory).is_subset(&paths) {
             return locations;
@@ -127,7 +129,9 @@ impl StoredProjection {
             .data_dir
             .join(format_group_directory(self.segment.group));
         locations.extend(list_locations(&directory));
-        let newest = locations.into_iter().rfind(|it| it.segment == self.segment);
+        let newest = locations
+            .into_iter()
+            .rfind(|location| location.segment == self.segment);
         newest.ok_or_else(|| io::Error::new(ErrorKind::NotFound, format!("{self:?} is absent")))
     }
 

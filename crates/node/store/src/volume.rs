@@ -6,7 +6,7 @@ use crate::erased_segments::ErasedSegments;
 use crate::file_cache::FileCache;
 use crate::{StoreConfig, StoreError, StoreLimits};
 use coravel_disk::{BLOCK_SIZE, Disk};
-use coravel_runtime::Buffer;
+use coravel_runtime::{Buffer, find_read_class_runtime};
 use coravel_types::{DiskHealth, WorkClass};
 use std::io::{self, ErrorKind};
 use std::sync::OnceLock;
@@ -99,8 +99,9 @@ impl Volume {
         })
     }
 
-    /// Starts `task`, which runs to its end even if the result is dropped. It runs on the runtime
-    /// that opened the store, so that no thread with a low CPU priority holds a group's lock.
+    /// Starts `task`, which runs to its end even if the result is dropped. Unless the caller is in
+    /// the read class, it runs on the runtime that opened the store, so that no thread with a low
+    /// CPU priority holds a group's lock.
     pub fn spawn_task<T, F>(
         &self,
         task: F,
@@ -109,7 +110,10 @@ impl Volume {
         T: Send + 'static,
         F: Future<Output = Result<T, StoreError>> + Send + 'static,
     {
-        let handle = self.tasks.spawn_on(task, &self.runtime);
+        let runtime = find_read_class_runtime();
+        let handle = self
+            .tasks
+            .spawn_on(task, runtime.as_ref().unwrap_or(&self.runtime));
         async move {
             match handle.await.map_err(|error| error.try_into_panic()) {
                 Ok(result) => result,
@@ -148,9 +152,10 @@ impl Volume {
     /// Like `check_writable`, for a repair. In a group with a quarantine it may use half of the
     /// reserve: the record that it replaces may be there, and is erased only after the repair.
     pub fn check_repairable(&self, size: u64, has_quarantine: bool) -> Result<(), StoreError> {
-        match has_quarantine {
-            true => self.check_space(size, self.reserve_bytes / 2),
-            false => self.check_writable(size),
+        if has_quarantine {
+            self.check_space(size, self.reserve_bytes / 2)
+        } else {
+            self.check_writable(size)
         }
     }
 
@@ -220,12 +225,15 @@ impl Volume {
 
     /// Fails the disk if the data directory no longer exists.
     pub async fn check_attached(&self) -> Result<(), StoreError> {
-        (self.directory.check_attached().await).map_err(|error| match error.kind() {
-            ErrorKind::NotFound => {
-                self.set_failed("the data directory was deleted or replaced".into())
-            }
-            _ => self.record_write_error(error),
-        })
+        self.directory
+            .check_attached()
+            .await
+            .map_err(|error| match error.kind() {
+                ErrorKind::NotFound => {
+                    self.set_failed("the data directory was deleted or replaced".into())
+                }
+                _ => self.record_write_error(error),
+            })
     }
 
     pub async fn sync_directory(&self, class: WorkClass, path: &str) -> Result<(), StoreError> {

@@ -54,7 +54,7 @@ impl ProjectionStore {
         store.get_volume().check_writable(size)?;
         store.bind_slot(header.slot).await?;
         let storage = match acquire_bytes(&store.shared.upload_budget, size) {
-            Some(permit) => Storage::Memory(PartialRecord::for_upload(header), permit),
+            Some(permit) => Storage::Memory(PartialRecord::new(header), permit),
             None => Storage::File(SpillFile::create(&store).await?),
         };
         Ok(ProjectionWriter {
@@ -104,7 +104,10 @@ impl ProjectionWriter {
         let (segment, record) = (header.segment, record.finish(digests)?);
         store.get_volume().check_writable(record.get_size())?;
         let group = store.load_group(segment.group).await?;
-        if (group.append_records(vec![record], ExistingCopy::Keep, store.class)).await? {
+        if group
+            .append_records(vec![record], ExistingCopy::Keep, store.class)
+            .await?
+        {
             return Ok(());
         }
         drop(permit);
@@ -127,9 +130,11 @@ impl ProjectionWriter {
     }
 
     fn take_storage(&mut self) -> Result<Storage, StoreError> {
-        (self.storage.take()).ok_or_else(|| StoreError::InvalidArgument {
-            reason: "an earlier append to this projection failed or was cancelled".into(),
-        })
+        self.storage
+            .take()
+            .ok_or_else(|| StoreError::InvalidArgument {
+                reason: "an earlier append to this projection failed or was cancelled".into(),
+            })
     }
 }
 
@@ -163,7 +168,7 @@ impl SpillFile {
         let parts = vec![buffer.into_bytes()];
         let result = self.file.write_blocks(store.class, offset, parts).await;
         result.map_err(|error| store.get_volume().record_write_error(error))?;
-        (self.pieces).push((
+        self.pieces.push((
             offset..offset + blocks.len() as u64,
             compute_checksum(blocks),
         ));
@@ -185,7 +190,8 @@ impl SpillFile {
         }
         let mut record = PartialRecord::new(header);
         for (range, checksum) in self.pieces {
-            let blocks = (bytes.get(range.start as usize..range.end as usize))
+            let blocks = bytes
+                .get(range.start as usize..range.end as usize)
                 .filter(|blocks| compute_checksum(blocks) == checksum)
                 .ok_or_else(|| io::Error::other("the upload's temporary file is corrupt"))?;
             record.append_blocks(blocks)?;

@@ -25,7 +25,9 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Returns a placement group count that spreads a failed disk over its operator's other nodes.
 pub fn choose_group_count(node_count: u32) -> u32 {
     let group_count = node_count.saturating_mul(GROUPS_PER_NODE);
-    (group_count.clamp(MIN_DEFAULT_GROUP_COUNT, MAX_DEFAULT_GROUP_COUNT)).next_power_of_two()
+    group_count
+        .clamp(MIN_DEFAULT_GROUP_COUNT, MAX_DEFAULT_GROUP_COUNT)
+        .next_power_of_two()
 }
 
 #[derive(Clone)]
@@ -44,7 +46,9 @@ impl Administrator {
     /// Uses a key that the root key certifies now and that is never stored. This works while the
     /// key in `credentials_dir` is disclosed or revoked.
     pub fn from_root_key(config: AdminConfig) -> Result<Self, DeploymentError> {
-        let credentials = (Trust::open(&config)?.get_root()).issue_credentials(Identity::Admin)?;
+        let credentials = Trust::open(&config)?
+            .get_root()
+            .issue_credentials(Identity::Admin)?;
         Self::with_credentials(config, credentials)
     }
 
@@ -64,7 +68,9 @@ impl Administrator {
     /// Returns the hosts of `map`. A configured address takes precedence over the map's.
     pub fn list_catalog_addresses(&self, map: &ClusterMap) -> BTreeMap<CatalogHostId, String> {
         let configured = &self.config.catalog_addresses.0;
-        (map.membership.catalog_addresses.iter())
+        map.membership
+            .catalog_addresses
+            .iter()
             .map(|(host, address)| (*host, configured.get(host).unwrap_or(address).clone()))
             .collect()
     }
@@ -158,7 +164,7 @@ impl Administrator {
                 check_replacement(&self.get_status().await?, old_name, new_name)?;
                 // The records and the catalog may both be from before an earlier grant.
                 let earlier_slots = fetch_granted_slots(view, new).await;
-                if let Some(&earlier) = earlier_slots.iter().find(|&&it| it != slot) {
+                if let Some(&earlier) = earlier_slots.iter().find(|&&earlier| earlier != slot) {
                     trust.grant_slot(new_name, earlier)?;
                     return Err(DeploymentError::SecondSlot {
                         name,
@@ -195,12 +201,17 @@ async fn fetch_granted_slots(view: ClusterView, operator: OperatorId) -> Vec<Slo
     let targets = map.membership.operators.keys().flat_map(|&owner| {
         let nodes = map.nodes.keys().filter(move |node| node.operator == owner);
         let slot = map.get_grant(owner).map(|grant| grant.slot);
-        (nodes.take(QUERIED_NODES_PER_OPERATOR)).filter_map(move |&node| Some((node, slot?)))
+        nodes
+            .take(QUERIED_NODES_PER_OPERATOR)
+            .filter_map(move |&node| Some((node, slot?)))
     });
     let fetch_slot = async |(node, slot)| {
         let call = client.call_node::<Option<SlotGrant>>(node, slot, &request, Default::default());
         let grant = timeout(NODE_TIMEOUT, call).await.ok()?.ok()??;
-        let is_signed = (credentials.get_trust_anchor().verify_slot_grant(&grant)).is_ok();
+        let is_signed = credentials
+            .get_trust_anchor()
+            .verify_slot_grant(&grant)
+            .is_ok();
         (is_signed && grant.operator == operator).then_some(grant.slot)
     };
     let slots = join_all(targets.map(fetch_slot)).await;
@@ -218,7 +229,9 @@ fn check_enrolment(
         let name = &operators.get(&id)?.name;
         (name != enrolment.name).then(|| name.clone())
     };
-    let has_grant = (operators.values()).any(|it| it.name == enrolment.name && it.grant.is_some());
+    let has_grant = operators
+        .values()
+        .any(|operator| operator.name == enrolment.name && operator.grant.is_some());
     if let Some(slot) = slot.filter(|_| !has_grant)
         && let Some(holder) =
             map.membership.slot_operators[slot.to_index()].and_then(find_other_name)
@@ -236,7 +249,12 @@ fn check_enrolment(
 }
 
 fn check_replacement(status: &ClusterStatus, old: &str, new: &str) -> Result<(), DeploymentError> {
-    let find_operator = |name: &str| status.operators.iter().find(|it| it.name == name);
+    let find_operator = |name: &str| {
+        status
+            .operators
+            .iter()
+            .find(|operator| operator.name == name)
+    };
     if find_operator(old).is_none_or(|operator| operator.replaced) {
         let name = old.to_owned();
         return Err(DeploymentError::NoSlot { name });

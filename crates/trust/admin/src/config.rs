@@ -170,6 +170,8 @@ impl TryFrom<AddressTable> for CatalogAddresses {
 impl From<CatalogAddresses> for AddressTable {
     fn from(addresses: CatalogAddresses) -> Self {
         let entries = addresses.0.into_iter();
-        (entries.map(|(host, address)| (host.to_string(), HostAndPort(address)))).collect()
+        entries
+            .map(|(host, address)| (host.to_string(), HostAndPort(address)))
+            .collect()
     }
 }

@@ -49,7 +49,9 @@ impl<T: Records> RecordFile<T> {
             Some(version) if supported.contains(&version) => file.parse_all(),
             _ => Err(DeploymentError::InvalidSetting {
                 path: file.path,
-                setting: version.map_or(VERSION_KEY.into(), |it| format!("{VERSION_KEY} = {it}")),
+                setting: version.map_or(VERSION_KEY.into(), |version| {
+                    format!("{VERSION_KEY} = {version}")
+                }),
                 reason: format!("expected 1 to {}", T::FORMAT_VERSION),
             }),
         }

@@ -63,9 +63,13 @@ struct PartyRecord {
 pub fn check_party_name(name: &str) -> Result<(), DeploymentError> {
     let is_valid = name.len() <= MAX_NAME_LENGTH
         && name.starts_with(|first: char| first.is_ascii_alphabetic())
-        && (name.bytes()).all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+        && name
+            .bytes()
+            .all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
     let name = name.to_owned();
-    (is_valid.then_some(())).ok_or(DeploymentError::InvalidName { name })
+    is_valid
+        .then_some(())
+        .ok_or(DeploymentError::InvalidName { name })
 }
 
 impl Records for TrustRecords {
@@ -82,7 +86,9 @@ impl TrustRecords {
         listed: Option<ListedOperator>,
     ) -> Result<OperatorId, DeploymentError> {
         self.check_key_is_unused("operator", enrolment)?;
-        let preferred_id = (listed.map(|(id, _)| id.0)).or(slot.map(|it| u8::from(it).into()));
+        let preferred_id = listed
+            .map(|(id, _)| id.0)
+            .or(slot.map(|slot| u8::from(slot).into()));
         let new_id = self.choose_operator_id(enrolment, preferred_id);
         let id = OperatorId(enrol_party(&mut self.operators, enrolment, new_id)?);
         self.adopt_listing(enrolment.name, listed)?;
@@ -97,10 +103,10 @@ impl TrustRecords {
     fn choose_operator_id(&self, enrolment: &Enrolment, preferred_id: Option<u32>) -> u32 {
         let mut hash = [0; 4];
         let digest = enrolment.compute_request_digest();
-        (blake3::Hasher::new()
+        blake3::Hasher::new()
             .update(digest.as_bytes())
-            .finalize_xof())
-        .fill(&mut hash);
+            .finalize_xof()
+            .fill(&mut hash);
         let first_id = SLOT_COUNT as u32 + u32::from_be_bytes(hash) % HASHED_OPERATOR_ID_COUNT;
         let mut ids = preferred_id.into_iter().chain(first_id..);
         ids.find(|&id| self.operators.iter().all(|party| party.id != id))
@@ -127,7 +133,8 @@ impl TrustRecords {
         self.check_key_is_unused("hospital", enrolment)?;
         let new_id = self.choose_hospital_id(enrolment.name)?;
         let id = u16::try_from(enrol_party(&mut self.hospitals, enrolment, new_id)?);
-        (id.map(HospitalId)).map_err(|_| DeploymentError::TooManyHospitals)
+        id.map(HospitalId)
+            .map_err(|_| DeploymentError::TooManyHospitals)
     }
 
     /// Fails if a party other than the `kind` of `enrolment.name` has ever enrolled the key.
@@ -165,10 +172,15 @@ impl TrustRecords {
 
     /// `name` may also be the hospital's number.
     pub fn find_hospital(&self, name: &str) -> Result<HospitalId, DeploymentError> {
-        let numbered = self.hospitals.iter().find(|it| name.parse() == Ok(it.id));
+        let numbered = self
+            .hospitals
+            .iter()
+            .find(|hospital| name.parse() == Ok(hospital.id));
         let name = numbered.map_or(name, |party| &party.name);
         let id = self.hospitals[find_party(&self.hospitals, "hospital", name)?].id;
-        (id.try_into().map(HospitalId)).map_err(|_| DeploymentError::TooManyHospitals)
+        id.try_into()
+            .map(HospitalId)
+            .map_err(|_| DeploymentError::TooManyHospitals)
     }
 
     pub fn list_hospital_names(&self) -> BTreeMap<HospitalId, String> {
@@ -187,7 +199,10 @@ impl TrustRecords {
 
     /// Binds the first operator of `slot`. Repeating a binding succeeds.
     pub fn bind_vacant_slot(&mut self, name: &str, slot: Slot) -> Result<(), DeploymentError> {
-        let mut holders = self.operators.iter().filter(|it| it.slot == Some(slot));
+        let mut holders = self
+            .operators
+            .iter()
+            .filter(|operator| operator.slot == Some(slot));
         match holders.clone().next_back() {
             Some(holder) if holders.all(|holder| holder.name != name) => {
                 let holder = holder.name.clone();

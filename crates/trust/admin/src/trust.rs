@@ -3,7 +3,9 @@
 use crate::records::{ListedOperator, TrustRecords};
 use crate::{AdminConfig, CatalogAddresses, DeploymentError, Enrolment};
 use crate::{RecordFile, write_private_file};
-use coravel_pki::{Authority, CertificateBundle, Subject, directory, find_operator_keys};
+use coravel_pki::{
+    Authority, CertificateBundle, ClusterPurpose, Subject, directory, find_operator_keys,
+};
 use coravel_pki::{DEFAULT_INTERMEDIATE_VALIDITY, DEFAULT_LEAF_VALIDITY};
 use coravel_types::{ClusterMap, HospitalId, Identity, OperatorId, Slot, SlotGrant};
 use std::collections::BTreeMap;
@@ -18,6 +20,7 @@ const RECORDS_NAME: &str = "records";
 pub fn initialize_trust(
     directory: &Path,
     catalog_addresses: CatalogAddresses,
+    purpose: ClusterPurpose,
 ) -> Result<PathBuf, DeploymentError> {
     let root_directory = directory.join(ROOT_DIRECTORY_NAME);
     let admin_directory = directory.join(ADMIN_DIRECTORY_NAME);
@@ -26,7 +29,7 @@ pub fn initialize_trust(
         let path = directory.to_owned();
         return Err(DeploymentError::TrustExists { path });
     }
-    let root = Authority::generate_root()?;
+    let root = Authority::generate_root_for(purpose)?;
     root.save(&root_directory)?;
     RecordFile::<TrustRecords>::new(&root_directory, RECORDS_NAME).create_files()?;
     issue_into_directory(
@@ -142,13 +145,21 @@ impl Trust {
         let listed = self.find_listed_operator(map, name);
         self.records
             .update_records(|records| records.adopt_listing(name, listed))?;
-        (listed.filter(|(_, slot)| slot.is_some())).map_or_else(|| self.find_operator(name), Ok)
+        listed
+            .filter(|(_, slot)| slot.is_some())
+            .map_or_else(|| self.find_operator(name), Ok)
     }
 
     fn find_listed_operator(&self, map: &ClusterMap, name: &str) -> Option<ListedOperator> {
-        let (&id, record) = (map.membership.operators.iter()).find(|(_, it)| it.name == name)?;
+        let (&id, record) = map
+            .membership
+            .operators
+            .iter()
+            .find(|(_, record)| record.name == name)?;
         let anchor = self.root.get_trust_anchor();
-        let grant = (record.grant.as_ref())
+        let grant = record
+            .grant
+            .as_ref()
             .filter(|grant| grant.operator == id && anchor.verify_slot_grant(grant).is_ok());
         Some((id, grant.map(|grant| grant.slot)))
     }
@@ -167,6 +178,8 @@ impl Trust {
         subject: Subject,
     ) -> Result<CertificateBundle, DeploymentError> {
         let validity = DEFAULT_INTERMEDIATE_VALIDITY;
-        Ok((self.root).issue_certificate(enrolment.request, subject, validity)?)
+        Ok(self
+            .root
+            .issue_certificate(enrolment.request, subject, validity)?)
     }
 }

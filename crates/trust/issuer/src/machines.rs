@@ -94,7 +94,7 @@ impl MachineRegistry {
             for machine in records
                 .machines
                 .iter_mut()
-                .filter(|it| !it.is_token_expired())
+                .filter(|machine| !machine.is_token_expired())
             {
                 unused_count += usize::from(machine.host.is_none());
                 machine.token_expiry_unix_seconds = 0;
@@ -136,7 +136,7 @@ impl MachineRegistry {
             }
             records
                 .machines
-                .retain(|it| !it.indexes.is_empty() || !it.is_token_expired());
+                .retain(|machine| !machine.indexes.is_empty() || !machine.is_token_expired());
             records
                 .machines
                 .extend(tokens.iter().map(|token| MachineRecord {
@@ -192,7 +192,7 @@ impl MachineRecords {
         let digest = compute_digest(secret);
         self.machines
             .iter()
-            .position(|it| it.token_digest == digest && !it.is_token_expired())
+            .position(|machine| machine.token_digest == digest && !machine.is_token_expired())
             .ok_or(IssuerError::InvalidToken)
     }
 
@@ -241,7 +241,7 @@ impl MachineRecords {
         let position = self
             .machines
             .iter()
-            .position(|it| it.indexes.contains_key(&caller_key))?;
+            .position(|machine| machine.indexes.contains_key(&caller_key))?;
         // Only a token restores an existing identity, because its certificate may have expired.
         for key in keys {
             if !self.machines[position].indexes.contains_key(key)
@@ -282,7 +282,7 @@ impl MachineRecords {
         let recorded = self
             .machines
             .iter_mut()
-            .find_map(|it| it.indexes.remove(&key));
+            .find_map(|machine| machine.indexes.remove(&key));
         recorded.or(known.by_key.get(&key).copied())
     }
 }

@@ -43,7 +43,9 @@ pub fn find_later_restore(
 /// Returns whether more than half of `host_count` hosts vote. A restored group starts with one
 /// voter, which is its own quorum even if the restore was abandoned.
 pub fn has_host_majority(voter_sets: &[BTreeSet<ReplicaId>], host_count: usize) -> bool {
-    (voter_sets.iter()).any(|voters| voters.len() > host_count / 2)
+    voter_sets
+        .iter()
+        .any(|voters| voters.len() > host_count / 2)
 }
 
 /// Returns the group that the empty replica of `own_host` joins. `empty_hosts` are those whose

@@ -14,7 +14,7 @@
 //!
 //! During either wait a replica may extend its log and apply commits, but acknowledges nothing.
 //!
-//! `docs/catalog.md` has the argument and the tolerated faults.
+//! `docs/internals/catalog.md` has the argument and the tolerated faults.
 
 pub mod groups;
 #[cfg(test)]

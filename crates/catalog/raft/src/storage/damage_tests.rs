@@ -210,7 +210,10 @@ fn read_error_loses_only_the_entries_that_it_hides() {
         let (files, damage) = LogFiles::open_damaged(directory.path(), true, |_| true).unwrap();
         let is_readable = [0, 1, 2].map(|index| files.read_entry(index).unwrap().is_some());
         assert_eq!(is_readable, expected);
-        assert_eq!(Vec::from_iter(damage.iter().map(|it| &it.path)), [&path]);
+        assert_eq!(
+            Vec::from_iter(damage.iter().map(|damage| &damage.path)),
+            [&path]
+        );
         let error = LogFiles::open(directory.path()).err().unwrap();
         assert!(matches!(error, ReplicaError::Io { .. }), "{error}");
     }
@@ -282,7 +285,7 @@ fn records_of_another_log_inside_damage_are_not_adopted() {
         assert_eq!(files.get_indexes(), 0..10, "offset={offset}");
         for index in 0..10 {
             let entry = files.read_entry(index).unwrap();
-            let is_own = entry.is_none_or(|it| it == build_entry(1, index, 100));
+            let is_own = entry.is_none_or(|entry| entry == build_entry(1, index, 100));
             assert!(is_own, "offset={offset} index={index}");
         }
     }

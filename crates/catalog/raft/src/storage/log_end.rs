@@ -41,7 +41,7 @@ fn encode_marker(end_index: u64) -> Vec<u8> {
 pub fn has_current_marker(directory: &Path) -> bool {
     let bytes = fs::read(get_marker_path(directory)).unwrap_or_default();
     let body = bytes.get(MAGIC.len()..).unwrap_or_default();
-    (body.first_chunk())
+    body.first_chunk()
         .is_some_and(|index| encode_marker(u64::from_le_bytes(*index))[MAGIC.len()..] == *body)
 }
 

@@ -122,7 +122,9 @@ impl LogFiles {
     /// such a file shows that it continues another history.
     pub fn exclude_unmarked_files(&mut self) -> Option<LogDamage> {
         let marked_end = self.initial_marked_end?;
-        let marked_count = (self.files).partition_point(|file| file.first_index < marked_end);
+        let marked_count = self
+            .files
+            .partition_point(|file| file.first_index < marked_end);
         let mut excluded = self
             .files
             .split_off(marked_count.max(1).min(self.files.len()));
@@ -201,7 +203,9 @@ impl LogFiles {
 
     /// Returns the indexes of the readable entries, in ascending ranges.
     pub fn list_readable_ranges(&self) -> impl Iterator<Item = Range<u64>> {
-        (self.files.iter()).map(|file| file.first_index..file.get_next_index())
+        self.files
+            .iter()
+            .map(|file| file.first_index..file.get_next_index())
     }
 
     pub fn get_size(&self) -> u64 {
@@ -283,7 +287,7 @@ impl LogFiles {
 
     /// Durably appends consecutive `entries`, which follow the last entry if there is one.
     pub fn append_entries(&mut self, entries: &[Entry]) -> Result<(), ReplicaError> {
-        (entries.first()).map_or(Ok(()), |first| {
+        entries.first().map_or(Ok(()), |first| {
             self.append_records(first.log_id.index, entries)
         })
     }
@@ -461,7 +465,7 @@ mod tests {
             let directory = tempfile::tempdir().unwrap();
             for (new_salt, indexes) in [(salt, 0..3), (Some(2), 3..6)] {
                 let mut log = LogFiles::open(directory.path()).unwrap();
-                new_salt.inspect(|&it| log.set_initial_salt(it));
+                new_salt.inspect(|&salt| log.set_initial_salt(salt));
                 assert_eq!(log.salt, salt);
                 append_blanks(&mut log, 1, indexes);
             }
@@ -505,7 +509,7 @@ mod tests {
             }
             let (log, damage) = LogFiles::open_damaged(copy.path(), true, |_| true).unwrap();
             let entries = (0..9).filter_map(|index| log.read_entry(index).unwrap());
-            let terms = Vec::from_iter(entries.map(|it| it.log_id.leader_id.term));
+            let terms = Vec::from_iter(entries.map(|entry| entry.log_id.leader_id.term));
             assert_eq!((terms, damage.len()), (vec![2; 6], 1));
         }
     }

@@ -146,8 +146,8 @@ impl LogScan {
     /// entries in between.
     pub fn index_records_after_damage(&mut self) {
         for file in std::mem::take(&mut self.files) {
-            let damage = self.damage.iter().find(|it| it.path == file.path);
-            let runs = damage.and_then(|it| find_runs(&file, it));
+            let damage = self.damage.iter().find(|damage| damage.path == file.path);
+            let runs = damage.and_then(|damage| find_runs(&file, damage));
             self.files.push_back(file);
             self.files.extend(runs.into_iter().flatten());
         }
@@ -295,7 +295,7 @@ pub fn check_log_version(directory: &Path) -> Result<(), ReplicaError> {
 fn index_records(file: &mut LogFile, is_own_record: RecordCheck) -> Result<FileTail, ReplicaError> {
     let mut bytes = Vec::new();
     // The bytes before a bad sector stay in `bytes`.
-    let result = fs::File::open(&file.path).and_then(|mut it| it.read_to_end(&mut bytes));
+    let result = fs::File::open(&file.path).and_then(|mut reader| reader.read_to_end(&mut bytes));
     let read_failure = match result {
         Err(error) if is_media_error(&error) => Some(FileTail::Unreadable),
         result => result.map(|_| None).with_path(&file.path)?,
@@ -344,7 +344,7 @@ pub fn scan_log(
         let tail = index_records(&mut file, is_own_record)?;
         let next_index = file.get_next_index();
         // An incremental copy keeps the files that a rollback of its source has removed.
-        while let Some(stale) = unread_files.pop_front_if(|it| it.first_index < next_index) {
+        while let Some(stale) = unread_files.pop_front_if(|file| file.first_index < next_index) {
             add_damage(
                 &stale.path,
                 "it starts inside the previous log file",

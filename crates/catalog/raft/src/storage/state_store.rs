@@ -23,6 +23,7 @@ use std::fs::File;
 use std::io::{self, BufReader};
 use std::time::Duration;
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 
 /// A transaction has a fixed cost, and on a follower no writer waits for it.
 const FOLLOWER_APPLY_INTERVAL: Duration = Duration::from_millis(10);
@@ -127,7 +128,9 @@ fn apply_transaction(
         let (log_id, first_command) = (entry.log_id, commands.len());
         let previous = applied.last_applied.replace(log_id);
         if previous.is_none_or(|previous| previous.leader_id.term != log_id.leader_id.term) {
-            (applied.term_starts).add_term(log_id.leader_id.term, log_id.index);
+            applied
+                .term_starts
+                .add_term(log_id.leader_id.term, log_id.index);
         }
         command_counts.push(match &entry.payload {
             EntryPayload::Blank => 0,
@@ -143,7 +146,10 @@ fn apply_transaction(
         });
         if let Some(hash) = &mut applied.chain_hash {
             *hash = hash.add_entry(entry);
-        } else if (commands[first_command..].iter()).any(LogCommand::can_raise_feature_level) {
+        } else if commands[first_command..]
+            .iter()
+            .any(LogCommand::can_raise_feature_level)
+        {
             break;
         }
     }
@@ -172,6 +178,8 @@ pub struct StateStore {
     history_sender: watch::Sender<CommitHistory>,
     /// The highest log index that a read waits for.
     awaited_index: watch::Sender<u64>,
+    /// At most one flush of the state machine's write buffer.
+    flushes: JoinSet<Result<(), ReplicaError>>,
 }
 
 impl StateStore {
@@ -184,6 +192,7 @@ impl StateStore {
             applied,
             applied_sender,
             awaited_index: watch::Sender::new(0),
+            flushes: JoinSet::new(),
         })
     }
 
@@ -208,8 +217,23 @@ impl StateStore {
         let _ = tokio::time::timeout(FOLLOWER_APPLY_INTERVAL, is_awaited).await;
     }
 
+    /// Fails if the previous flush has failed.
+    fn start_due_flush(&mut self) -> Result<(), ReplicaError> {
+        if let Some(result) = self.flushes.try_join_next() {
+            result.map_err(ReplicaError::from_cause)??;
+        }
+        if self.flushes.is_empty() && self.state.is_flush_due() {
+            let state = self.state.clone();
+            self.flushes.spawn(run_blocking(move || {
+                state.flush_buffer(Durability::Deferred)
+            }));
+        }
+        Ok(())
+    }
+
     fn publish_applied(&mut self, applied: AppliedState) {
-        (self.history_sender).send_replace(applied.build_history(&self.state));
+        self.history_sender
+            .send_replace(applied.build_history(&self.state));
         self.applied_sender.send_replace(applied.last_applied);
         self.applied = applied;
     }
@@ -242,19 +266,14 @@ impl RaftStateMachine<TypeConfig> for StateStore {
                 responder.send(outcomes);
             }
         }
-        Ok(())
+        self.start_due_flush().map_err(io::Error::other)
     }
 
-    /// The flush happens here, not in the builder, because it must not race with `apply`.
     async fn get_snapshot_builder(&mut self) -> Checkpoint {
-        let (state, metadata) = (self.state.clone(), encode_value(&self.applied));
-        let result =
-            run_blocking(move || state.apply_batch(&[], &metadata, Durability::Immediate)).await;
-        Checkpoint(
-            result
-                .map(|_| self.applied.to_snapshot_meta())
-                .map_err(|error| error.to_string()),
-        )
+        Checkpoint {
+            state: self.state.clone(),
+            meta: self.applied.to_snapshot_meta(),
+        }
     }
 
     async fn install_snapshot(
@@ -298,15 +317,21 @@ impl RaftStateMachine<TypeConfig> for StateStore {
     }
 }
 
-/// The outcome of a flush of the state machine.
-pub struct Checkpoint(Result<SnapshotMeta, String>);
+/// Makes the entries of `meta` durable, with any that follow them. Entries are applied meanwhile.
+pub struct Checkpoint {
+    state: StateMachine,
+    meta: SnapshotMeta,
+}
 
 impl RaftSnapshotBuilder<TypeConfig> for Checkpoint {
     type SnapshotData = SnapshotData;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let state = self.state.clone();
+        let flush = run_blocking(move || state.flush_buffer(Durability::Immediate));
+        flush.await.map_err(io::Error::other)?;
         Ok(Snapshot {
-            meta: self.0.clone().map_err(io::Error::other)?,
+            meta: self.meta.clone(),
             snapshot: SnapshotData::Checkpoint,
         })
     }

@@ -15,7 +15,7 @@ use coravel_runtime::{find_backup_defect, read_wall_clock_ms};
 use coravel_types::{CatalogIncarnation, FeatureLevel};
 use openraft::LogIdOptionExt;
 use std::path::PathBuf;
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::Arc;
 use std::{fmt, time::Duration};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -70,8 +70,11 @@ impl OpenGeneration {
             // Not random: after a rollback, a file must replace its predecessor in an incremental copy.
             log.set_initial_salt(generation.created_unix_ms ^ generation.named_incarnation.0);
         }
-        let interval =
-            (replica.config.archive.log_interval).saturating_mul(MIN_SCRUB_INTERVAL_MULTIPLE);
+        let interval = replica
+            .config
+            .archive
+            .log_interval
+            .saturating_mul(MIN_SCRUB_INTERVAL_MULTIPLE);
         Ok(Self {
             scrub: JoinSet::from_iter([scrub_generation(generation.clone(), interval)]),
             generation,
@@ -237,8 +240,7 @@ impl Archiver {
             (!self.creation.is_empty()).then_some(self.creation_next_index),
         ];
         if let Some(index) = needed_indexes.into_iter().flatten().min() {
-            let archive_next_index = &self.replica.archive_next_index;
-            archive_next_index.store(index, Ordering::Relaxed);
+            self.replica.archive.set_next_index(index);
         }
         Ok(())
     }
@@ -255,7 +257,7 @@ impl Archiver {
 
     async fn extend_current_generation(&mut self) -> Result<(), ReplicaError> {
         let replica = &self.replica;
-        let (time, is_current) = (Instant::now(), *replica.is_current.borrow());
+        let (time, is_current) = (Instant::now(), replica.health.current.is_set());
         let applied = *replica.applied.borrow();
         let (Some(open), Some(applied)) = (self.current.take(), applied) else {
             return Ok(());
@@ -272,10 +274,10 @@ impl Archiver {
         let (defect, open) = run_blocking(confirm).await?;
         self.current = Some(open);
         let defect = defect.filter(|_| !replica.state.allows_shared_hosts());
-        replica.backup_age.set_defect(defect);
+        replica.archive.set_defect(defect);
         // Otherwise the replica may lack commits.
         if is_current && defect.is_none() {
-            replica.backup_age.set_local_time(time);
+            replica.archive.set_local_time(time);
         }
         Ok(())
     }
@@ -291,7 +293,7 @@ async fn resume_generation(
     let list_own_generations = move || -> Result<_, ReplicaError> {
         create_directory(&path)?;
         let mut generations = list_generations(&path)?;
-        generations.retain(|it| it.read_incarnation() == Some(incarnation));
+        generations.retain(|generation| generation.read_incarnation() == Some(incarnation));
         let end = generations.last().map(read_resumable_end).transpose()?;
         Ok((generations, end.flatten()))
     };
@@ -309,7 +311,10 @@ async fn resume_generation(
     let indexes = log_id.index..log_id.index + 1;
     match replica.log.read_entries(indexes).await?.pop() {
         None if is_applied => return Ok(None),
-        Some(entry) if entry.log_id == log_id && archived_entry.is_none_or(|it| it == entry) => {
+        Some(entry)
+            if entry.log_id == log_id
+                && archived_entry.is_none_or(|archived| archived == entry) =>
+        {
             // A generation from the future is due at once.
             let age_ms = read_wall_clock_ms().checked_sub(latest.created_unix_ms);
             let age = age_ms.map_or(Duration::MAX, Duration::from_millis);

@@ -72,14 +72,15 @@ pub struct ChainPath<'a> {
 
 impl ChainPath<'_> {
     pub fn contains_position(&self, position: ChainPosition) -> bool {
-        (self.parts.iter()).any(|&(_, run, end_index)| {
+        self.parts.iter().any(|&(_, run, end_index)| {
             position.next_index <= end_index && run.contains_position(position)
         })
     }
 
     /// Returns the index of each run, and the entries that it supplies.
     pub fn list_ranges(&self) -> impl Iterator<Item = (usize, Range<u64>)> {
-        (self.parts.iter())
+        self.parts
+            .iter()
             .map(|&(run_index, run, end_index)| (run_index, run.first_index..end_index))
     }
 }
@@ -88,12 +89,15 @@ impl ChainPath<'_> {
 /// position can supply the entries before it.
 pub fn list_paths<'a>(runs: &[&'a Run]) -> Vec<ChainPath<'a>> {
     let is_continued = |end: ChainPosition| {
-        (runs.iter()).any(|run| run.contains_position(end) && run.get_end() != end)
+        runs.iter()
+            .any(|run| run.contains_position(end) && run.get_end() != end)
     };
     let ends = BTreeSet::from_iter(runs.iter().map(|run| run.get_end()));
     let build_path = |mut position: ChainPosition| {
         let mut parts = Vec::new();
-        while let Some((run_index, &run)) = (runs.iter().enumerate())
+        while let Some((run_index, &run)) = runs
+            .iter()
+            .enumerate()
             .filter(|(_, run)| run.contains_position(position))
             .min_by_key(|(_, run)| run.first_index)
             .filter(|(_, run)| parts.is_empty() || run.first_index < position.next_index)
@@ -161,7 +165,9 @@ mod tests {
                 expected.reverse();
                 let mut actual = Vec::new();
                 for (run_index, indexes) in path.list_ranges() {
-                    let is_own = (indexes.clone()).all(|index| has_record(runs[run_index], index));
+                    let is_own = indexes
+                        .clone()
+                        .all(|index| has_record(runs[run_index], index));
                     assert!(is_own, "seed {seed}");
                     actual.extend(indexes);
                 }

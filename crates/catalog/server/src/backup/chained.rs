@@ -23,7 +23,9 @@ struct ScannedGeneration {
 impl ScannedGeneration {
     fn scan_files(generation: Generation, mut log: OpenedLog) -> Self {
         let start = generation.read_chain_start();
-        let position = (start.as_ref().ok())
+        let position = start
+            .as_ref()
+            .ok()
             .and_then(|&(next_index, hash)| hash.map(|hash| ChainPosition::new(next_index, hash)));
         let mut runs = Vec::new();
         if let Some(files) = &log.files {
@@ -33,7 +35,9 @@ impl ScannedGeneration {
             }
         }
         let is_log_intact = log.end.damage.is_empty();
-        (log.end.damage).extend(start.err().map(|error| error.to_string()));
+        log.end
+            .damage
+            .extend(start.err().map(|error| error.to_string()));
         Self {
             // An unreadable directory is reported through its snapshot.
             is_diverged: generation.is_diverged().unwrap_or(false),
@@ -106,7 +110,8 @@ pub fn link_generations(
     loop {
         let candidates = list_candidates(&generations)?;
         let selected = select_candidates(&candidates);
-        let (restarted, others): (Vec<_>, Vec<_>) = (generations.iter())
+        let (restarted, others): (Vec<_>, Vec<_>) = generations
+            .iter()
             .partition(|scanned| is_hidden_rollback(scanned, &selected, &candidates, &generations));
         if !restarted.is_empty() {
             let mut histories = Vec::new();
@@ -116,15 +121,24 @@ pub fn link_generations(
             }
             return Ok(histories);
         }
-        let mut unverified = Vec::from_iter(selected.iter().map(|it| it.generation_indexes[0]));
+        let mut unverified = Vec::from_iter(
+            selected
+                .iter()
+                .map(|candidate| candidate.generation_indexes[0]),
+        );
         unverified.retain(|&index| !generations[index].is_snapshot_verified);
         let histories = Vec::from_iter(
-            (selected.iter()).map(|it| build_history(it, &selected, &candidates, &generations)),
+            selected
+                .iter()
+                .map(|candidate| build_history(candidate, &selected, &candidates, &generations)),
         );
         for &index in &unverified {
             generations[index].verify_snapshot();
         }
-        if (unverified.iter()).all(|&index| generations[index].snapshot.is_some()) {
+        if unverified
+            .iter()
+            .all(|&index| generations[index].snapshot.is_some())
+        {
             return Ok(histories);
         }
     }
@@ -159,7 +173,8 @@ fn list_candidates(generations: &[ScannedGeneration]) -> Result<Vec<Candidate<'_
             logs: ranges.collect(),
             end: ArchivedEnd::default(),
         };
-        let confirmed_index = (generations.iter())
+        let confirmed_index = generations
+            .iter()
             .flat_map(ScannedGeneration::list_confirmed_positions)
             .filter(|&position| path.contains_position(position))
             .fold(0, |index, position| index.max(position.next_index));
@@ -182,9 +197,16 @@ fn list_candidates(generations: &[ScannedGeneration]) -> Result<Vec<Candidate<'_
 
 /// Omits those that are outranked, and those from before a gap in the archives.
 fn select_candidates<'a, 'b>(candidates: &'a [Candidate<'b>]) -> Vec<&'a Candidate<'b>> {
-    let is_outranked =
-        |candidate: &Candidate| candidates.iter().any(|it| candidate.is_outranked_by(it));
-    let mut remaining = Vec::from_iter(candidates.iter().filter(|it| !is_outranked(it)));
+    let is_outranked = |candidate: &Candidate| {
+        candidates
+            .iter()
+            .any(|other| candidate.is_outranked_by(other))
+    };
+    let mut remaining = Vec::from_iter(
+        candidates
+            .iter()
+            .filter(|candidate| !is_outranked(candidate)),
+    );
     remaining.sort_by_key(|candidate| candidate.history.end.index);
     let mut selected = Vec::new();
     while let Some(longest) = remaining.pop() {
@@ -203,7 +225,8 @@ fn is_hidden_rollback(
     generations: &[ScannedGeneration],
 ) -> bool {
     let generation = &scanned.generation;
-    let lost = (generations.iter())
+    let lost = generations
+        .iter()
         .filter(|other| other.is_diverged && other.generation.is_in_archive_of(generation))
         .max_by_key(|other| other.generation.created_unix_ms)
         .filter(|lost| lost.generation.created_unix_ms < generation.created_unix_ms);
@@ -235,12 +258,14 @@ fn build_history(
 ) -> ArchivedIncarnation {
     let other_paths = Vec::from_iter(candidates.iter().filter_map(|other| {
         let is_prefix_of = |longer: &Candidate| other.history.is_prefix_of(&longer.history);
-        (!is_prefix_of(candidate) && selected.iter().any(|it| is_prefix_of(it)))
+        (!is_prefix_of(candidate) && selected.iter().any(|other| is_prefix_of(other)))
             .then_some(&other.path)
     }));
     let is_foreign = |position| {
         !candidate.path.contains_position(position)
-            && (other_paths.iter()).any(|path| path.contains_position(position))
+            && other_paths
+                .iter()
+                .any(|path| path.contains_position(position))
     };
     let mut sources = candidate.sources.clone();
     for scanned in generations {
@@ -248,7 +273,9 @@ fn build_history(
             sources.end.add_end(&scanned.log.end);
         }
     }
-    let times = (candidate.generation_indexes.iter())
+    let times = candidate
+        .generation_indexes
+        .iter()
         .map(|&index| generations[index].generation.created_unix_ms);
     ArchivedIncarnation {
         sources,

@@ -56,7 +56,7 @@ impl KnownReplicas {
     fn from_summary(summary: &SnapshotSummary) -> Result<Option<Self>, ReplicaError> {
         let applied = AppliedState::decode(summary.raft_metadata.as_deref())?;
         let members = applied.membership.nodes().map(|(&id, _)| id);
-        let leader = applied.last_applied.map(|it| it.leader_id.node_id);
+        let leader = applied.last_applied.map(|log_id| log_id.leader_id.node_id);
         Ok(applied.chain_hash.is_none().then(|| Self {
             ids: members.chain(leader).collect(),
             next_index: applied.last_applied.next_index(),
@@ -172,7 +172,8 @@ impl Generation {
                         continue;
                     };
                     let position = ChainPosition::new(index, previous_hash);
-                    let mut run = (runs.pop_if(|run| run.get_end() == position))
+                    let mut run = runs
+                        .pop_if(|run| run.get_end() == position)
                         .unwrap_or_else(|| Run::from_position(position));
                     run.add_record(hash);
                     runs.push(run);
@@ -213,12 +214,15 @@ impl Generation {
 
     pub fn open_log(&self) -> Result<(LogFiles, Vec<LogDamage>), ReplicaError> {
         // The callers that need the snapshot report its damage.
-        let mut replicas = (self.read_summary())
-            .and_then(|it| KnownReplicas::from_summary(&it))
+        let mut replicas = self
+            .read_summary()
+            .and_then(|summary| KnownReplicas::from_summary(&summary))
             .unwrap_or_default();
         LogFiles::open_damaged(&get_log_path(&self.path), !self.is_version_1, |entry| {
             Some(entry.log_id.index) > self.last_foreign_index
-                && replicas.as_mut().is_none_or(|it| it.check_entry(entry))
+                && replicas
+                    .as_mut()
+                    .is_none_or(|replicas| replicas.check_entry(entry))
         })
     }
 
@@ -236,7 +240,10 @@ impl Generation {
         if path.try_exists().with_path(&path)? {
             for entry in fs::read_dir(&path).with_path(&path)? {
                 let file_path = entry.with_path(&path)?.path();
-                if file_path.extension().is_some_and(|it| it == "log") {
+                if file_path
+                    .extension()
+                    .is_some_and(|extension| extension == "log")
+                {
                     evict_cached_pages(&file_path)?;
                 }
             }
@@ -280,7 +287,7 @@ impl Generation {
         let snapshot_log_id = get_last_log_id(&self.read_summary()?)?;
         let (log, _) = self.open_log()?;
         let entry = log.read_entry(log.get_indexes().end.saturating_sub(1))?;
-        let log_id = entry.as_ref().map(|it| it.log_id).or(snapshot_log_id);
+        let log_id = entry.as_ref().map(|entry| entry.log_id).or(snapshot_log_id);
         Ok(log_id.map(|log_id| (log_id, entry)))
     }
 
@@ -288,7 +295,8 @@ impl Generation {
     pub fn contains_end(&self, (log_id, expected): &GenerationEnd) -> Result<bool, ReplicaError> {
         Ok(match self.open_log()?.0.read_entry(log_id.index)? {
             Some(entry) => {
-                entry.log_id == *log_id && expected.as_ref().is_none_or(|it| *it == entry)
+                entry.log_id == *log_id
+                    && expected.as_ref().is_none_or(|expected| *expected == entry)
             }
             None => get_last_log_id(&self.read_summary()?)? == Some(*log_id),
         })

@@ -38,7 +38,9 @@ impl ArchivedHistory {
     pub fn add_entry(&mut self, entry: &Entry) -> Result<(), ReplicaError> {
         let mut commands = Vec::new();
         if let EntryPayload::Normal(batch) = &entry.payload {
-            (batch.decode_commands(&mut commands)).map_err(ReplicaError::from_cause)?;
+            batch
+                .decode_commands(&mut commands)
+                .map_err(ReplicaError::from_cause)?;
         }
         for command in commands {
             self.end.index.0 += 1;

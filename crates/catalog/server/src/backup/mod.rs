@@ -15,6 +15,6 @@ mod snapshot_writer;
 mod sources;
 mod unchained;
 
-pub use age::{BackupAge, track_backup_age};
+pub use age::{ArchiveState, track_backup_age};
 pub use archiver::run_archiver;
 pub use restore::{RestoreOptions, RestoreSummary, restore_data_dir};

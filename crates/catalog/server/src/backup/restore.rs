@@ -105,7 +105,9 @@ pub fn restore_data_dir(
         check_addresses(&state.get_map(), catalog_addresses)?;
         let restored_position = state.get_position();
         let (lineage, branches) = (state.read_lineage()?, state.read_branches()?);
-        let omitted = (others.iter()).filter(|it| !it.is_included_in(&lineage, &branches, recency));
+        let omitted = others
+            .iter()
+            .filter(|other| !other.is_included_in(&lineage, &branches, recency));
         let mut omissions = Vec::from_iter(omitted.map(ArchivedIncarnation::describe_commits));
         omissions.extend(backup_files.list_omissions(
             restored_position,
@@ -238,8 +240,12 @@ fn check_cluster(
 /// of the catalog. A new host has a greater number than the one that it replaces.
 fn check_addresses(map: &ClusterMap, addresses: &Addresses) -> Result<(), ReplicaError> {
     let restored_addresses = &map.membership.catalog_addresses;
-    let added = (addresses.keys()).find(|host| !restored_addresses.contains_key(host));
-    let omitted = (restored_addresses.iter()).rfind(|(host, _)| !addresses.contains_key(host));
+    let added = addresses
+        .keys()
+        .find(|host| !restored_addresses.contains_key(host));
+    let omitted = restored_addresses
+        .iter()
+        .rfind(|(host, _)| !addresses.contains_key(host));
     match added.zip(omitted) {
         Some((old, (new, address))) if old < new => Err(ReplicaError::InvalidConfig {
             reason: format!(

@@ -51,14 +51,17 @@ impl ArchivedIncarnation {
 
     /// A history that follows a rollback may have no generation of its own, but has a new leader.
     pub fn get_recency(&self) -> Recency {
-        let branch = (self.history.as_ref()).map(|it| it.branches.get_last_branch());
+        let branch = self
+            .history
+            .as_ref()
+            .map(|history| history.branches.get_last_branch());
         let started_unix_ms = branch.unwrap_or_default().started_unix_ms;
         (self.created_unix_ms.max(started_unix_ms), started_unix_ms)
     }
 
     pub fn describe_commits(&self) -> String {
         let snapshot = self.sources.snapshots.first();
-        let path = snapshot.and_then(|it| it.path.parent());
+        let path = snapshot.and_then(|snapshot| snapshot.path.parent());
         let path = path.expect("an incarnation has a generation").display();
         match self.history.as_ref().map(|history| history.end) {
             Some(CatalogPosition { incarnation, index }) => {
@@ -81,9 +84,10 @@ impl BackupFiles {
     /// Ignores a file of an archive, and any other that is no backup.
     fn add_file(&mut self, path: &Path) {
         let directory = path.parent().unwrap_or(path);
-        let is_log_file = (directory.parent())
-            .and_then(|it| Generation::parse_path(it.into()))
-            .is_some_and(|it| directory == get_log_path(&it.path));
+        let is_log_file = directory
+            .parent()
+            .and_then(|parent| Generation::parse_path(parent.into()))
+            .is_some_and(|generation| directory == get_log_path(&generation.path));
         if is_log_file || directory.ends_with(PENDING_NAME) || path == get_snapshot_path(directory)
         {
             return;
@@ -118,8 +122,10 @@ impl BackupFiles {
     ) -> Vec<String> {
         let mut lineage = lineage.clone();
         lineage.add_position(position);
-        let omitted =
-            (self.files.iter()).filter(|(_, it)| !it.is_included_in(&lineage, branches, recency));
+        let omitted = self
+            .files
+            .iter()
+            .filter(|(_, file)| !file.is_included_in(&lineage, branches, recency));
         Vec::from_iter(omitted.filter_map(|(path, file)| {
             let CatalogPosition { incarnation, index } = file.history.as_ref()?.end;
             Some(format!(
@@ -142,17 +148,20 @@ pub fn list_incarnations(
         incarnations.extend(take_linked_histories(generations)?);
     }
     unchained::add_histories(groups, &mut incarnations)?;
-    let histories = Vec::from_iter(
-        incarnations
-            .iter()
-            .filter_map(|it| Some((it.history.clone()?, it.get_recency()))),
-    );
+    let histories =
+        Vec::from_iter(incarnations.iter().filter_map(|incarnation| {
+            Some((incarnation.history.clone()?, incarnation.get_recency()))
+        }));
     let latest = histories.iter().max_by_key(|(_, recency)| recency);
     incarnations.sort_by_key(|incarnation| {
-        let is_included = (histories.iter())
-            .any(|(it, recency)| incarnation.is_included_in(&it.lineage, &it.branches, *recency));
+        let is_included = histories.iter().any(|(history, recency)| {
+            incarnation.is_included_in(&history.lineage, &history.branches, *recency)
+        });
         // An archive can also hold the generations of a removed cluster.
-        let epoch_counter = (incarnation.history.as_ref().zip(latest))
+        let epoch_counter = incarnation
+            .history
+            .as_ref()
+            .zip(latest)
             .filter(|(history, (latest, _))| history.is_related_to(latest))
             .map(|(history, _)| history.epoch_counter);
         (
@@ -160,7 +169,10 @@ pub fn list_incarnations(
             !is_included,
             epoch_counter,
             incarnation.get_recency(),
-            incarnation.history.as_ref().map(|it| it.end.index),
+            incarnation
+                .history
+                .as_ref()
+                .map(|history| history.end.index),
         )
     });
     Ok((incarnations, backup_files))
@@ -175,7 +187,10 @@ fn take_linked_histories(
         |generation: &Generation| matches!(generation.read_chain_start(), Ok((_, None)));
     let (mut unchained, chained): (Vec<_>, Vec<_>) =
         generations.iter().cloned().partition(is_unchained);
-    if !chained.iter().any(|it| it.read_chain_start().is_ok()) {
+    if !chained
+        .iter()
+        .any(|generation| generation.read_chain_start().is_ok())
+    {
         return Ok(Vec::new());
     }
     let histories = link_generations(&chained)?;
@@ -202,7 +217,7 @@ fn group_generations(
         if generations.is_empty() {
             let mut file_paths = backup_files.files.keys();
             return Err(
-                match file_paths.find(|it| it.starts_with(&canonical_path)) {
+                match file_paths.find(|file_path| file_path.starts_with(&canonical_path)) {
                     Some(path) => ReplicaError::BackupFileAmongPaths { path: path.clone() },
                     None => ReplicaError::NoBackup { path: path.clone() },
                 },
@@ -227,7 +242,9 @@ fn find_generations(
     let entries = WalkDir::new(root).follow_links(true).into_iter();
     // The directory that is being listed at each depth. An error of `readdir` has no path.
     let mut ancestors = Vec::new();
-    for entry in entries.filter_entry(|it| it.depth() == 0 || it.file_name() != "lost+found") {
+    for entry in
+        entries.filter_entry(|entry| entry.depth() == 0 || entry.file_name() != "lost+found")
+    {
         let path = match entry {
             Ok(entry) if entry.file_type().is_dir() => {
                 ancestors.truncate(entry.depth());
@@ -243,12 +260,15 @@ fn find_generations(
                 let listed_path = ancestors.get(error.depth().saturating_sub(1));
                 let path = error.path().or(listed_path.map(PathBuf::as_path));
                 let path = path.unwrap_or(root).to_owned();
-                let generation = (path.parent()).and_then(|it| Generation::parse_path(it.into()));
+                let generation = path
+                    .parent()
+                    .and_then(|parent| Generation::parse_path(parent.into()));
                 let is_generation_listing = error.path().is_none()
-                    && Generation::parse_path(path.clone()).is_some_and(|it| !it.is_version_1);
+                    && Generation::parse_path(path.clone())
+                        .is_some_and(|generation| !generation.is_version_1);
                 // Another generation may replace what is unreadable inside this one.
                 if is_generation_listing
-                    || generation.is_some_and(|it| path == get_log_path(&it.path))
+                    || generation.is_some_and(|generation| path == get_log_path(&generation.path))
                 {
                     continue;
                 }
@@ -262,7 +282,7 @@ fn find_generations(
             }
         };
         if let Some(generation) = Generation::parse_path(path.clone()) {
-            generations.extend(Some(generation).filter(|it| !it.is_abandoned()));
+            generations.extend(Some(generation).filter(|generation| !generation.is_abandoned()));
         } else if get_snapshot_path(&path).is_file()
             && (path == root || !path.ends_with(PENDING_NAME))
         {

@@ -70,7 +70,9 @@ pub fn open_logs(mut generations: Vec<Generation>) -> Vec<(Generation, OpenedLog
     generations.sort_by_key(|generation| (generation.next_index, generation.created_unix_ms));
     Vec::from_iter(generations.iter().enumerate().map(|(index, generation)| {
         let has_successor = generation.has_chained_successor
-            || (generations[index + 1..].iter()).any(|later| later.is_in_archive_of(generation));
+            || generations[index + 1..]
+                .iter()
+                .any(|later| later.is_in_archive_of(generation));
         (generation.clone(), open_log(generation, has_successor))
     }))
 }

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::watch::WatchReceiver;
 use std::collections::BTreeMap;
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::Arc;
 use tokio::time::{sleep, timeout};
 
 /// The retained log takes at most the size of the file system divided by this.
@@ -119,7 +119,7 @@ async fn purge_log(
     *is_refilling = snapshots.has_transfers() || (*is_refilling && replica_index < min_start);
     let mut start = start.min(replica_index);
     if !replica.disk_space.is_low() {
-        start = start.min(replica.archive_next_index.load(Ordering::Relaxed));
+        start = start.min(replica.archive.get_next_index());
     }
     start = start.max(min_start);
     if *is_refilling {
@@ -157,9 +157,12 @@ async fn fetch_min_next_index(replica: &Replica) -> u64 {
     indexes.insert(replica.id, u64::MAX);
     let membership = replica.get_view().membership;
     let voter_ids = membership.voter_ids();
-    let active_replies = probes.iter().map(|it| &it.reply).filter(|it| it.is_active);
+    let active_replies = probes
+        .iter()
+        .map(|probe| &probe.reply)
+        .filter(|reply| reply.is_active);
     active_replies
-        .map(|it| it.last_log_id.next_index())
+        .map(|reply| reply.last_log_id.next_index())
         .chain(voter_ids.map(|id| indexes.get(&id).copied().unwrap_or(0)))
         .fold(u64::MAX, u64::min)
 }
@@ -176,7 +179,9 @@ fn find_first_needed_index(replica: &Replica, snapshots: &SnapshotCounter) -> u6
     let members = list_replicas(replica)
         .into_values()
         .filter(|member| member.is_up);
-    (members.map(|member| member.next_index)).fold(u64::MAX, u64::min)
+    members
+        .map(|member| member.next_index)
+        .fold(u64::MAX, u64::min)
 }
 
 #[cfg(test)]

@@ -80,7 +80,7 @@ pub async fn run_election_timer(replica: Arc<Replica>) -> Result<(), ReplicaErro
             timeout = sample_timeout(&replica, &vote, failure_count);
             deadline = now + timeout;
         }
-        deadline = deadline.max(*replica.last_contact.lock() + timeout);
+        deadline = deadline.max(*replica.health.last_contact.lock() + timeout);
         if now >= deadline {
             start_pre_vote(&replica, &vote).await;
             let election_timeout = replica.config.replication.election_timeout;
@@ -160,8 +160,14 @@ pub async fn watch_apply_progress(replica: Arc<Replica>) -> Result<(), ReplicaEr
 /// a process that starts meanwhile may not know its address.
 pub async fn watch_host_replacement(replica: &Replica) {
     let election_timeout = replica.config.replication.election_timeout;
-    let is_listed =
-        |host| (replica.state.get_map().membership.catalog_addresses).contains_key(&host);
+    let is_listed = |host| {
+        replica
+            .state
+            .get_map()
+            .membership
+            .catalog_addresses
+            .contains_key(&host)
+    };
     loop {
         sleep(election_timeout * REPLACEMENT_CHECK_FACTOR).await;
         if !is_listed(replica.id.host) {

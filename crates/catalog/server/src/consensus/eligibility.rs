@@ -7,14 +7,13 @@
 //! A leader without a quorum is silent periodically, because its remaining followers refuse votes.
 
 use crate::internal::PeerRequest;
-use crate::replica::{Replica, publish_flag};
+use crate::replica::{Flag, Replica};
 use coravel_catalog_raft::ReplicaError;
 use coravel_runtime::read_wall_clock_ms;
 use coravel_service::describe_expiry;
 use futures::future::join_all;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -28,7 +27,7 @@ const FIRST_COMMIT_PERIOD_COUNT: u128 = 15;
 /// Decides whether the replica sends Raft requests.
 pub async fn control_raft_requests(
     replica: Arc<Replica>,
-    may_send: watch::Sender<bool>,
+    may_send: Flag,
 ) -> Result<(), ReplicaError> {
     let election_timeout = replica.config.replication.election_timeout;
     let (mut vote, mut voted_at) = (replica.get_view().vote, Instant::now());
@@ -39,7 +38,7 @@ pub async fn control_raft_requests(
         }
         let period = (election_timeout + replica.log.get_record_latency()) * PERIOD_FACTOR;
         let count_periods = |start: Instant| start.elapsed().as_micros() / period.as_micros();
-        let last_contact = *replica.last_contact.lock();
+        let last_contact = *replica.health.last_contact.lock();
         let role = if view.is_leader {
             let applied = *replica.applied.borrow();
             Role::Leader {
@@ -53,11 +52,8 @@ pub async fn control_raft_requests(
         } else {
             last_contact
         };
-        let is_eligible = *replica.is_eligible.borrow();
-        publish_flag(
-            &may_send,
-            permits_requests(role, is_eligible, count_periods(start)),
-        );
+        let is_eligible = replica.health.eligible.is_set();
+        may_send.set_value(permits_requests(role, is_eligible, count_periods(start)));
         sleep(election_timeout / 10).await;
     }
 }
@@ -90,13 +86,13 @@ pub async fn track_eligibility(replica: Arc<Replica>) -> Result<(), ReplicaError
             None => describe_clock_offset(&replica).await,
             expiry => expiry,
         };
-        if problem.is_some() && *replica.is_eligible.borrow() {
+        if problem.is_some() && replica.health.eligible.is_set() {
             tracing::error!(
                 problem,
                 "clients cannot use this replica, so it does not lead"
             );
         }
-        publish_flag(&replica.is_eligible, problem.is_none());
+        replica.health.eligible.set_value(problem.is_none());
         sleep(CHECK_INTERVAL).await;
     }
 }

@@ -20,7 +20,7 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use openraft::{EntryPayload, LogIdOptionExt};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::{Arc, Once, atomic::Ordering::Relaxed};
+use std::sync::{Arc, Once};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -49,9 +49,9 @@ pub async fn detect_superseding_restore(replica: Arc<Replica>) -> Result<(), Rep
                      nothing; issue a new key if only its key is revoked, and otherwise stop it \
                      and move data_dir away"
                 );
-                *replica.superseding_host.lock() = Some(host);
+                replica.restore.set_superseding_host(Some(host));
                 wait_for_accepted_renewal(&replica, host, &credentials).await;
-                *replica.superseding_host.lock() = None;
+                replica.restore.set_superseding_host(None);
                 break;
             }
         }
@@ -64,12 +64,12 @@ pub async fn detect_superseding_restore(replica: Arc<Replica>) -> Result<(), Rep
                 "most hosts serve another catalog, so this restore is abandoned; stop the replica \
                  and move data_dir away, or start every other host with an empty one"
             );
-            *replica.superseding_host.lock() = Some(host);
-            replica.is_restore_confirmed.store(false, Relaxed);
+            replica.restore.set_superseding_host(Some(host));
+            replica.restore.set_confirmed(false);
             while !has_empty_majority(&replica).await {
                 sleep(PROBE_INTERVAL).await;
             }
-            *replica.superseding_host.lock() = None;
+            replica.restore.set_superseding_host(None);
         }
         sleep_until(next_round_time).await;
     }
@@ -90,7 +90,9 @@ async fn wait_for_accepted_renewal(
 }
 
 async fn probe_other_hosts(replica: &Replica) -> Vec<Result<HostProbe, RequestError>> {
-    let others = (list_hosts(replica).into_iter()).filter(|&host| host != replica.id.host);
+    let others = list_hosts(replica)
+        .into_iter()
+        .filter(|&host| host != replica.id.host);
     join_all(others.map(|host| fetch_probe(replica, host))).await
 }
 
@@ -112,7 +114,7 @@ async fn count_joinable_hosts(replica: &Replica) -> usize {
 /// knows whether that catalog has run since the restore.
 pub async fn check_restore_is_intended(replica: &Replica) -> Result<(), CatalogFailure> {
     if replica.check_host_majority().is_ok()
-        || replica.is_restore_confirmed.load(Relaxed)
+        || replica.restore.is_confirmed()
         || count_joinable_hosts(replica).await + 2 >= list_hosts(replica).len()
     {
         return Ok(());
@@ -161,7 +163,9 @@ async fn fetch_probe(replica: &Replica, host: CatalogHostId) -> Result<HostProbe
         group: None,
         request: PeerRequest::Probe { promise },
     };
-    let call = (replica.dialer).call_host(host, Priority::Foreground, &request);
+    let call = replica
+        .dialer
+        .call_host(host, Priority::Foreground, &request);
     Ok(timeout(PROBE_TIMEOUT, call).await??.0)
 }
 
@@ -201,7 +205,9 @@ pub async fn find_logged_incarnation(
         for entry in entries {
             let mut commands = Vec::new();
             if let EntryPayload::Normal(batch) = entry.payload {
-                (batch.decode_commands(&mut commands)).map_err(ReplicaError::from_cause)?;
+                batch
+                    .decode_commands(&mut commands)
+                    .map_err(ReplicaError::from_cause)?;
             }
             for command in commands {
                 if let LogCommand::Internal { command, .. } = command
@@ -223,7 +229,10 @@ pub fn list_ancestors(replica: &Replica) -> Result<Option<BTreeSet<RaftGroupId>>
     }
     let incarnations = replica.state.read_lineage()?.list_incarnations();
     Ok(Some(
-        incarnations.iter().map(|it| RaftGroupId(it.0)).collect(),
+        incarnations
+            .iter()
+            .map(|incarnation| RaftGroupId(incarnation.0))
+            .collect(),
     ))
 }
 
@@ -238,7 +247,7 @@ pub async fn track_commit_time(replica: Arc<Replica>) -> Result<(), ReplicaError
             sleep(MIN_PAUSE_DURATION).await;
             applied.mark_unchanged();
         } else if result.is_ok() && replica.is_active() {
-            *replica.last_commit_unix_ms.lock() = Some(read_wall_clock_ms());
+            replica.restore.record_commit(read_wall_clock_ms());
         }
     }
 }
@@ -251,8 +260,12 @@ fn convert_to_own_clock(
     round_unix_ms: &RangeInclusive<u64>,
 ) -> u64 {
     reply_unix_ms.map_or(unix_ms, |reply_unix_ms| {
-        let own_unix_ms = (reply_unix_ms.max(*round_unix_ms.start())).min(*round_unix_ms.end());
-        (unix_ms.saturating_add(own_unix_ms)).saturating_sub(reply_unix_ms)
+        let own_unix_ms = reply_unix_ms
+            .max(*round_unix_ms.start())
+            .min(*round_unix_ms.end());
+        unix_ms
+            .saturating_add(own_unix_ms)
+            .saturating_sub(reply_unix_ms)
     })
 }
 
@@ -272,8 +285,11 @@ fn select_probed_group(
             group.round.insert(probe.id, probe.reply.clone());
             group.hosts = probe.addresses.keys().copied().collect();
             group.ancestors.clone_from(&probe.ancestors);
-            let convert_time = |it| convert_time(probe, it);
-            let restored_unix_ms = probe.history.as_ref().and_then(|it| it.restored_unix_ms);
+            let convert_time = |unix_ms| convert_time(probe, unix_ms);
+            let restored_unix_ms = probe
+                .history
+                .as_ref()
+                .and_then(|history| history.restored_unix_ms);
             group.restored_unix_ms = restored_unix_ms.map(convert_time);
             let last_commit_unix_ms = probe.last_commit_unix_ms.map(convert_time);
             group.last_commit_unix_ms = group.last_commit_unix_ms.max(last_commit_unix_ms);
@@ -285,7 +301,7 @@ fn select_probed_group(
     if selected.is_none()
         && let Some(host) = groups
             .values()
-            .find_map(|it| find_later_restore(it, &groups))
+            .find_map(|group| find_later_restore(group, &groups))
     {
         static WARNING: Once = Once::new();
         WARNING.call_once(|| {
@@ -306,8 +322,9 @@ pub fn retain_selected_group(own_id: ReplicaId, probes: &mut HostProbes, start_u
     let round_unix_ms = start_unix_ms..=read_wall_clock_ms();
     // A host's present offset applies to its earlier times only if its clock has not been stepped.
     let selected = select_probed_group(own_id, probes, |_, unix_ms| unix_ms).filter(|&group| {
-        let convert_time =
-            |probe: &HostProbe, it| convert_to_own_clock(it, probe.unix_ms, &round_unix_ms);
+        let convert_time = |probe: &HostProbe, unix_ms| {
+            convert_to_own_clock(unix_ms, probe.unix_ms, &round_unix_ms)
+        };
         select_probed_group(own_id, probes, convert_time) == Some(group)
     });
     probes.retain(|&id, probe| id == own_id || (selected.is_some() && probe.group == selected));
@@ -318,7 +335,10 @@ pub fn retain_selected_group(own_id: ReplicaId, probes: &mut HostProbes, start_u
 pub fn check_own_commits(replica: &Replica, probes: &HostProbes) -> Result<(), ReplicaError> {
     let position = replica.history.borrow().get_last_position();
     let has_lost_commits = |probe: &&HostProbe| {
-        (probe.history.as_ref()).is_some_and(|history| history.has_replaced_position(position))
+        probe
+            .history
+            .as_ref()
+            .is_some_and(|history| history.has_replaced_position(position))
     };
     let probe = probes.values().find(has_lost_commits);
     probe.map_or(Ok(()), |probe| {

@@ -23,7 +23,10 @@ pub fn build_log_report(replica: &Replica) -> HostLogReport {
     let incarnation = replica.history.borrow().incarnation;
     let applied = *replica.applied.borrow();
     let undecided = find_undecided_entry(replica).filter(|_| replica.is_voter());
-    let report = (replica.restart.borrow()).build_log_report(applied, undecided);
+    let report = replica
+        .restart
+        .borrow()
+        .build_log_report(applied, undecided);
     HostLogReport {
         incarnation,
         report,
@@ -54,17 +57,21 @@ pub async fn collect_log_reports(
         return (probe_round.await, Vec::new());
     }
     let hosts = replica.dialer.list_hosts().into_iter();
-    let calls = (hosts.filter(|&host| host != replica.id.host)).map(|host| async move {
-        Some((
-            host,
-            replica
-                .poll_host::<HostLogReport>(host, PeerRequest::GetLogReport)
-                .await?,
-        ))
-    });
+    let calls = hosts
+        .filter(|&host| host != replica.id.host)
+        .map(|host| async move {
+            Some((
+                host,
+                replica
+                    .poll_host::<HostLogReport>(host, PeerRequest::GetLogReport)
+                    .await?,
+            ))
+        });
     let has_quorum = |probes: &BTreeMap<ReplicaId, HostProbe>| {
         let round = super::rejoin::build_round(probes);
-        (round.get(&replica.id)).is_some_and(|own| has_active_quorum(&round, own.promised_epoch))
+        round
+            .get(&replica.id)
+            .is_some_and(|own| has_active_quorum(&round, own.promised_epoch))
     };
     let (probes, replies) = match select(pin!(probe_round), join_all(calls)).await {
         // No epoch starts beside an active quorum, so a silent host need not delay the rejoin.
@@ -78,7 +85,10 @@ pub async fn collect_log_reports(
         histories.any(|history| history.incarnation == reply.incarnation)
     };
     let replies = replies.into_iter().flatten().filter(is_same_catalog);
-    let (hosts, reports): (Vec<_>, Vec<_>) = replies.map(|(host, it)| (host, it.report)).unzip();
-    (replica.restart).send_modify(|rule| rule.handle_log_reports(reports));
+    let (hosts, reports): (Vec<_>, Vec<_>) =
+        replies.map(|(host, reply)| (host, reply.report)).unzip();
+    replica
+        .restart
+        .send_modify(|rule| rule.handle_log_reports(reports));
     (probes, hosts)
 }

@@ -149,8 +149,11 @@ fn choose_voters(
     if voters.len() == 1 && chosen.len() == 2 && hosts.len() > 3 {
         return voters.clone();
     }
-    let has_voting_successor =
-        |id: &ReplicaId| (successors.get(&id.host)).is_some_and(|host| chosen.contains_key(host));
+    let has_voting_successor = |id: &ReplicaId| {
+        successors
+            .get(&id.host)
+            .is_some_and(|host| chosen.contains_key(host))
+    };
     let mut ids = Vec::from_iter(chosen.values().copied());
     ids.sort_by_key(|id| {
         (
@@ -187,7 +190,11 @@ pub async fn reconcile_membership(replica: &Replica) -> Result<(), CatalogFailur
     let mut unrevoked_voters = voters.clone();
     unrevoked_voters.retain(|id| !map.is_revoked(Identity::Catalog(id.host)));
     let is_up = |id: &ReplicaId| members.get(id).is_some_and(|progress| progress.is_up);
-    let successors = (map.membership.catalog_successors.clone()).unwrap_or_default();
+    let successors = map
+        .membership
+        .catalog_successors
+        .clone()
+        .unwrap_or_default();
     let chosen = match voter_sets.len() {
         1 => choose_voters(
             &hosts,

@@ -29,6 +29,6 @@ pub use observer::{follow_raft_state, read_view, track_readiness};
 pub use raft_server::serve_raft_message;
 pub use reachability::{accepts_handover, check_leader_reachability};
 pub use read_index::ReadIndexSource;
-pub use rejoin::{answer_probe, run_activation, run_rejoin};
+pub use rejoin::{handle_probe, run_activation, run_rejoin};
 pub use transfer::{forward_export, receive_export, send_export};
 pub use unacknowledged_appends::build_unacknowledged_append;

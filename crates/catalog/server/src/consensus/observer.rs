@@ -1,7 +1,7 @@
 //! Derives the replica's view and readiness from openraft's metrics.
 
 use crate::lease::may_serve;
-use crate::replica::{RaftView, Replica, STALL_TIMEOUT, publish_flag};
+use crate::replica::{RaftView, Replica, STALL_TIMEOUT};
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::types::Raft;
 use coravel_service::{CancellationToken, Readiness};
@@ -78,7 +78,7 @@ impl ApplyDelay {
             .local_committed
             .next_index();
         if replica.applied.borrow().next_index() >= self.awaited_end {
-            self.awaited_end = local_end.max(replica.leader_commit_end.load(Relaxed));
+            self.awaited_end = local_end.max(replica.health.leader_commit_end.load(Relaxed));
             self.since = Instant::now();
         }
         self.since.elapsed()
@@ -92,7 +92,7 @@ pub async fn track_readiness(
 ) -> Result<(), ReplicaError> {
     let election_timeout = replica.config.replication.election_timeout;
     let mut restart = replica.restart.subscribe();
-    let mut trust_changes = replica.is_trusted.subscribe();
+    let mut trust_changes = replica.health.trusted.subscribe_changes();
     let max_delay = election_timeout * DISCONNECTION_TIMEOUT_FACTOR;
     let mut apply_delay = ApplyDelay {
         awaited_end: 0,
@@ -100,12 +100,12 @@ pub async fn track_readiness(
     };
     let (mut awaited_commit_end, mut awaited_since) = (0, Instant::now());
     // The election timer counts the start as a contact, but it is no evidence of a leader.
-    let initial_contact = *replica.last_contact.lock();
+    let initial_contact = *replica.health.last_contact.lock();
     loop {
         let last_quorum_time = replica.raft.metrics().borrow_watched().last_quorum_acked;
         let view = replica.get_view();
         let silence = {
-            let mut last_contact = replica.last_contact.lock();
+            let mut last_contact = replica.health.last_contact.lock();
             if let Some(time) =
                 last_quorum_time.and_then(|time| Instant::now().checked_sub(time.elapsed()))
             {
@@ -119,19 +119,22 @@ pub async fn track_readiness(
         };
         let is_connected =
             replica.is_active() && silence.is_some_and(|silence| silence < max_delay);
-        publish_flag(&replica.is_connected, is_connected);
+        replica.health.connected.set_value(is_connected);
         let is_trusted = *trust_changes.borrow_and_update();
         let is_applying = apply_delay.measure_delay(&replica) < max_delay;
-        publish_flag(
-            &replica.is_current,
-            is_connected && is_trusted && is_applying,
-        );
+        replica
+            .health
+            .current
+            .set_value(is_connected && is_trusted && is_applying);
         let committed = replica.raft.metrics().borrow_watched().local_committed;
         let log_end = replica.log.get_last_log_id().next_index();
         if committed.next_index() >= awaited_commit_end.min(log_end) {
             (awaited_commit_end, awaited_since) = (log_end, Instant::now());
         }
-        (replica.is_commit_stalled).store(awaited_since.elapsed() > STALL_TIMEOUT, Relaxed);
+        replica
+            .health
+            .commit_stalled
+            .set_value(awaited_since.elapsed() > STALL_TIMEOUT);
         let is_ready = replica.is_ready() && may_serve(&replica) && !shutdown.is_cancelled();
         readiness.set_ready(is_ready);
         replica.metrics.is_ready.set(is_ready.into());

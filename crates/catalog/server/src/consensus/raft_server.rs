@@ -35,7 +35,8 @@ pub async fn serve_raft_message(
         return Err(build_unavailable(reason).into());
     }
     permission.check_rule(&replica.restart.borrow())?;
-    (check_leader_commits(replica, sender, &message).await)
+    check_leader_commits(replica, sender, &message)
+        .await
         .map_err(|error| replica.stop_with_error(error))?;
     let mut exchange = Exchange {
         replica,
@@ -51,9 +52,9 @@ pub async fn serve_raft_message(
                 false
             });
             if request.vote >= replica.view.borrow().vote {
-                *replica.last_contact.lock() = Instant::now();
+                *replica.health.last_contact.lock() = Instant::now();
                 let commit_end = request.leader_commit.next_index();
-                replica.leader_commit_end.store(commit_end, Relaxed);
+                replica.health.leader_commit_end.store(commit_end, Relaxed);
             }
             exchange
                 .send_result(

@@ -10,7 +10,6 @@ use futures::future::join_all;
 use std::collections::BTreeSet;
 use std::mem::replace;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -19,8 +18,6 @@ const PING_INTERVAL: Duration = Duration::from_millis(500);
 const PING_SIZE_BYTES: usize = 10_000;
 /// Intervals are counted instead of time, so that a pause of this process is no silence.
 const MAX_SILENT_INTERVAL_COUNT: u32 = 6;
-/// Each handover restarts the monitor's timers, so requests must not cause frequent ones (I17).
-const MIN_REQUESTED_HANDOVER_INTERVAL: Duration = Duration::from_hours(1);
 
 /// Exchanges pings between the leader and its followers. A replica that receives none is not ready.
 /// A leader then hands over, as it does when gateways or nodes ask. A follower whose pings fail is not ready
@@ -33,15 +30,15 @@ pub async fn check_leader_reachability(replica: Arc<Replica>) -> Result<(), Repl
         let interval_start = Instant::now();
         sleep(PING_INTERVAL).await;
         let view = replica.get_view();
-        let has_ping = replica.ping_count.swap(0, Relaxed) > 0;
+        let has_ping = replica.reachability.take_ping();
         let mut other_hosts = replica.list_voter_hosts();
         other_hosts.remove(&replica.id.host);
         let is_silent = !has_ping
             && !other_hosts.is_empty()
             && replica.is_voter()
-            && *replica.is_connected.borrow();
+            && replica.health.connected.is_set();
         // A dead leader sends no ping, so only an interval with a heartbeat counts.
-        let has_contact = view.is_leader || *replica.last_contact.lock() > interval_start;
+        let has_contact = view.is_leader || *replica.health.last_contact.lock() > interval_start;
         silent_count = if is_silent {
             silent_count + u32::from(has_contact)
         } else {
@@ -53,8 +50,11 @@ pub async fn check_leader_reachability(replica: Arc<Replica>) -> Result<(), Repl
         } else if is_unreachable && !replace(&mut lacks_pings, true) {
             tracing::error!("no ping of another replica arrives; check the port and the path MTU");
         }
-        (replica.is_unreachable).store(lacks_pings || is_cut_off, Relaxed);
-        let is_requested = replica.is_handover_requested.swap(false, Relaxed);
+        replica
+            .health
+            .unreachable
+            .set_value(lacks_pings || is_cut_off);
+        let is_requested = replica.reachability.take_handover_request();
         if view.is_leader && is_unreachable {
             warn_of_handover("the other replicas");
             let _ = timeout(election_timeout, transfer_leadership(&replica)).await;
@@ -99,12 +99,7 @@ fn warn_of_handover(callers: &str) {
 }
 
 pub fn accepts_handover(replica: &Replica) -> bool {
-    replica.is_ready() && !has_recent_handover(replica)
-}
-
-fn has_recent_handover(replica: &Replica) -> bool {
-    let time = *replica.requested_handover_time.lock();
-    time.is_some_and(|time| time.elapsed() < MIN_REQUESTED_HANDOVER_INTERVAL)
+    replica.is_ready() && !replica.reachability.has_recent_handover()
 }
 
 /// Hands over to a voter without a recent handover. Only this replica's first handover of the
@@ -116,8 +111,8 @@ async fn grant_handover(replica: &Replica, other_hosts: &BTreeSet<CatalogHostId>
     };
     let replies = join_all(other_hosts.iter().map(select_host)).await;
     let hosts = BTreeSet::from_iter(replies.into_iter().flatten());
-    if !has_recent_handover(replica) {
-        *replica.requested_handover_time.lock() = Some(Instant::now());
+    if !replica.reachability.has_recent_handover() {
+        replica.reachability.record_handover();
     } else if hosts.is_empty() {
         return;
     }

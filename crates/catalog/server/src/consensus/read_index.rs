@@ -121,9 +121,10 @@ impl ReadIndexSource {
                     )
                 });
             }
-            let reply = match spare.is_empty() {
-                true => calls.next().await,
-                false => timeout_at(hedge_time, calls.next()).await.unwrap_or(None),
+            let reply = if spare.is_empty() {
+                calls.next().await
+            } else {
+                timeout_at(hedge_time, calls.next()).await.unwrap_or(None)
             };
             match reply {
                 Some((target, Ok(()), connection)) => {

@@ -30,7 +30,7 @@ const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
-pub async fn answer_probe(replica: &Replica, promise: Epoch) -> Result<HostProbe, CatalogFailure> {
+pub async fn handle_probe(replica: &Replica, promise: Epoch) -> Result<HostProbe, CatalogFailure> {
     // It can acknowledge no fresh entry, so it must not count towards an active quorum.
     if replica.is_log_stalled() {
         return Err(build_unavailable("a write to its log is stalled"));
@@ -63,7 +63,8 @@ pub async fn answer_probe(replica: &Replica, promise: Epoch) -> Result<HostProbe
     } else {
         None
     };
-    let voter_addresses = (membership.voter_ids())
+    let voter_addresses = membership
+        .voter_ids()
         .filter_map(|id| Some((id.host, replica.dialer.get_address(id.host)?)));
     Ok(HostProbe {
         id: replica.id,
@@ -83,7 +84,7 @@ pub async fn answer_probe(replica: &Replica, promise: Epoch) -> Result<HostProbe
         logged_incarnation,
         ancestors: list_ancestors(replica).map_err(|error| replica.stop_with_error(error))?,
         unix_ms: Some(read_wall_clock_ms()),
-        last_commit_unix_ms: *replica.last_commit_unix_ms.lock(),
+        last_commit_unix_ms: replica.restore.get_last_commit_unix_ms(),
         voter_addresses: Some(voter_addresses.collect()),
     })
 }
@@ -120,12 +121,12 @@ pub async fn run_activation(replica: Arc<Replica>) -> Result<(), ReplicaError> {
 fn is_settled(replica: &Replica) -> bool {
     let term = replica.view.borrow().vote.leader_id.term;
     let needs_probes = replica.restart.borrow().needs_probes(term);
-    !needs_probes && *replica.is_connected.borrow()
+    !needs_probes && replica.health.connected.is_set()
 }
 
 async fn wait_until_unsettled(replica: &Replica) {
     let mut rule = replica.restart.subscribe();
-    let mut is_connected = replica.is_connected.subscribe();
+    let mut is_connected = replica.health.connected.subscribe_changes();
     while is_settled(replica) {
         tokio::select! {
             _ = rule.changed() => {}
@@ -204,7 +205,7 @@ pub fn build_round(probes: &BTreeMap<ReplicaId, HostProbe>) -> ProbeRound {
 /// empty replica awaits every reply, because the first ones may be from another Raft group.
 async fn probe_hosts(replica: &Replica, promise: Epoch) -> BTreeMap<ReplicaId, HostProbe> {
     let (mut probes, start_unix_ms) = (BTreeMap::new(), read_wall_clock_ms());
-    let Ok(own_probe) = answer_probe(replica, promise).await else {
+    let Ok(own_probe) = handle_probe(replica, promise).await else {
         sleep(MAX_PROBE_INTERVAL).await;
         return probes;
     };

@@ -81,7 +81,9 @@ pub async fn fetch_unacknowledged_append(replica: &Replica, host: CatalogHostId)
         last_log_id,
     });
     let call =
-        (replica.dialer).call_host::<Named<Option<Append>>>(host, Priority::Foreground, &request);
+        replica
+            .dialer
+            .call_host::<Named<Option<Append>>>(host, Priority::Foreground, &request);
     let Ok(Ok((Named(Some(append)), _))) = timeout(FETCH_TIMEOUT, call).await else {
         return;
     };
@@ -93,7 +95,10 @@ pub async fn fetch_unacknowledged_append(replica: &Replica, host: CatalogHostId)
             && (is_empty || state.log_ids.last() == previous.as_ref())
     });
     if matches!(is_applicable.await, Ok(true))
-        && (replica.restart.borrow()).permits_unacknowledged_append(&append.vote.leader_id)
+        && replica
+            .restart
+            .borrow()
+            .permits_unacknowledged_append(&append.vote.leader_id)
     {
         let (entry_count, commit) = (append.entries.len(), append.leader_commit);
         if let Ok(Ok(_)) = replica.raft.append_entries(append).await {

@@ -34,7 +34,9 @@ pub async fn run_confirmed_query<F: Future<Output = Result<QueryOutcome, Catalog
     let query = query.clone();
     let request = &replica.wrap_request(PeerRequest::RunQuery { caller, query });
     let call_host = |host| async move {
-        let call = (replica.dialer).call_host(host, Priority::Foreground, request);
+        let call = replica
+            .dialer
+            .call_host(host, Priority::Foreground, request);
         Ok(call.await.ok().map(|(outcome, _)| outcome))
     };
     let attempts = async {
@@ -92,7 +94,9 @@ pub async fn confirm_rows(replica: &Replica, ranges: RowRanges) -> Result<(), Ca
     let min_index = tracker.get_first_index();
     let request = &replica.wrap_request(PeerRequest::HashRows { ranges, min_index });
     let compare_with_host = |host| async move {
-        let call = (replica.dialer).call_host::<RowHashes>(host, Priority::Foreground, request);
+        let call = replica
+            .dialer
+            .call_host::<RowHashes>(host, Priority::Foreground, request);
         let Ok((hashes, _)) = call.await else {
             return false;
         };

@@ -32,7 +32,8 @@ pub async fn wait_for_healthy_quorum(
     let mut warning_time = Instant::now();
     loop {
         let mut probes = probe_other_hosts(dialer, record, incarnation).await;
-        let round = ProbeRound::from_iter(probes.iter().map(|(&id, it)| (id, it.reply.clone())));
+        let round =
+            ProbeRound::from_iter(probes.iter().map(|(&id, probe)| (id, probe.reply.clone())));
         let epoch = record.promised_epoch;
         if has_active_quorum(&round, epoch)
             && let Some(leader) = find_leader(&round, epoch)

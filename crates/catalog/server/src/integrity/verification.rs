@@ -2,7 +2,7 @@
 
 use super::scrub_schedule::{MAX_DEVICE_DURATION, MAX_ROWS_DURATION, ScrubPacer, compute_pause};
 use crate::error::build_unavailable;
-use crate::replica::{Replica, publish_flag};
+use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::{LogStore, run_blocking};
 use coravel_catalog_raft::verdict::Verdict;
@@ -41,7 +41,10 @@ pub async fn open_confirmed_snapshot(replica: &Replica) -> Result<Snapshot, Cata
     let snapshot = snapshot.map_err(|error| replica.stop_with_error(error))?;
     let membership = replica.get_view().membership;
     let comparer = &replica.hash_comparer;
-    match (comparer.compare_hash(snapshot.get_state_hash(), &membership)).await {
+    match comparer
+        .compare_hash(snapshot.get_state_hash(), &membership)
+        .await
+    {
         Verdict::Confirmed => Ok(snapshot),
         verdict => Err(build_unavailable(format!(
             "no majority of the voters confirmed its state hash: {verdict:?}"
@@ -60,8 +63,8 @@ pub async fn run_comparisons(replica: Arc<Replica>) -> Result<(), ReplicaError> 
             replica.get_view().membership,
         );
         let verdict = replica.hash_comparer.compare_hash(hash, &membership).await;
-        let is_trusted = verdict.update_trust(*replica.is_trusted.borrow());
-        publish_flag(&replica.is_trusted, is_trusted);
+        let is_trusted = verdict.update_trust(replica.health.trusted.is_set());
+        replica.health.trusted.set_value(is_trusted);
         let metrics = &replica.metrics;
         metrics
             .state_hash_confirmations

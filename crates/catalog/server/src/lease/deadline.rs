@@ -47,7 +47,8 @@ impl LeaseDeadline {
     }
 
     pub fn get_remaining_time(&self, now: Instant) -> Duration {
-        (self.deadline).map_or(Duration::ZERO, |deadline| deadline - now)
+        self.deadline
+            .map_or(Duration::ZERO, |deadline| deadline - now)
     }
 
     pub fn extend_deadline(&mut self, restart_epoch: u32, deadline: Instant) {

@@ -30,7 +30,10 @@ fn requires_lease(replica: &Replica, record: &EpochRecord) -> bool {
 }
 
 pub fn is_lease_enforced(replica: &Replica) -> bool {
-    (replica.state.get_epoch_record()).is_some_and(|record| requires_lease(replica, &record))
+    replica
+        .state
+        .get_epoch_record()
+        .is_some_and(|record| requires_lease(replica, &record))
 }
 
 /// Returns whether the replica has a lease or needs none.
@@ -99,7 +102,10 @@ pub async fn follow_lease(replica: Arc<Replica>) -> Result<(), ReplicaError> {
         };
         join_all(hosts.into_iter().map(copy_lease)).await;
         let remaining_time = replica.lease.borrow().get_remaining_time(Instant::now());
-        (replica.metrics.lease_remaining_seconds).set(remaining_time.as_secs() as i64);
+        replica
+            .metrics
+            .lease_remaining_seconds
+            .set(remaining_time.as_secs() as i64);
         let start = Instant::now();
         loop {
             sleep(URGENT_TRANSFER_INTERVAL).await;

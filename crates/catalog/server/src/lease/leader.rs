@@ -118,7 +118,9 @@ pub async fn wait_until_settled(
     }
     let (lease, index) = (&leadership.lease, replica.state.get_position().index);
     if is_urgent {
-        (lease.urgent_index).send_modify(|urgent_index| *urgent_index = index.max(*urgent_index));
+        lease
+            .urgent_index
+            .send_modify(|urgent_index| *urgent_index = index.max(*urgent_index));
         lease.wakeup.notify_one();
     }
     let mut heads = lease.settled.subscribe();
@@ -265,7 +267,8 @@ impl LeaseLeader<'_> {
         let legacy_nodes = self.leadership.lease.legacy_nodes.lock();
         let find_report =
             |node, _| (self.tracker.has_report(node) || legacy_nodes.contains(&node)).then_some(());
-        (self.roster.1)
+        self.roster
+            .1
             .find_quorum_value(QuorumKind::Fence, find_report)
             .is_some()
     }
@@ -286,11 +289,14 @@ impl LeaseLeader<'_> {
                 lease.extend_deadline(restart_epoch, deadline)
             });
             let head = Some(round.head);
-            (lease.settled).send_if_modified(|settled| std::mem::replace(settled, head) != head);
+            lease
+                .settled
+                .send_if_modified(|settled| std::mem::replace(settled, head) != head);
         }
         let record = state.record.as_ref().filter(|_| !may_serve(replica));
         let absent_nodes = record.map_or(Vec::new(), |record| {
-            (self.tracker).list_absent_nodes(&record.rosters, Instant::now())
+            self.tracker
+                .list_absent_nodes(&record.rosters, Instant::now())
         });
         let step = step.clone();
         lease.progress.send_replace(Progress { step, absent_nodes });
@@ -303,9 +309,14 @@ impl LeaseLeader<'_> {
         confirmed_at: Instant,
     ) -> Result<Option<Instant>, CatalogFailure> {
         let (replica, lease) = (self.replica, &self.leadership.lease);
-        let current = (self.placement.clone())
+        let current = self
+            .placement
+            .clone()
             .filter(|placement| !placement.is_outdated(&state.map, &record.rosters));
-        let last_index = (self.tracker.get_last_round()).map(|round| round.head.position.index);
+        let last_index = self
+            .tracker
+            .get_last_round()
+            .map(|round| round.head.position.index);
         let is_urgent = current.is_none() || last_index < Some(*lease.urgent_index.borrow());
         if !self.tracker.is_round_due(confirmed_at, is_urgent) {
             return Ok(self.tracker.get_next_round_time(is_urgent));
@@ -319,6 +330,7 @@ impl LeaseLeader<'_> {
             position: state.position,
             placement: placement.get_digest(),
             lease_ms: record.lease_ms,
+            lock_digests: state.lock_digests,
         };
         let signed = sign_statement(replica, head);
         lease.broadcast.send_replace(Broadcast::Round {
@@ -363,7 +375,7 @@ pub async fn get_lease_status(replica: &Replica) -> Result<LeaseStatus, CatalogF
     let progress = leadership.lease.progress.borrow().clone();
     let settled = *leadership.lease.settled.borrow();
     let lost_head = match progress.step {
-        Step::ReportLoss(head) => Some(head),
+        Step::ReportLoss(ref head) => Some(**head),
         _ => None,
     };
     let problem = match lost_head {

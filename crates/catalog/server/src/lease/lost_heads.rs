@@ -15,6 +15,7 @@ use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{CatalogPosition, Refusal};
 use coravel_protocol::events::Action;
 use coravel_protocol::head::{Head, LeaseEpoch};
+use coravel_protocol::lock_digests::LOCK_DIGEST_LEVEL;
 use coravel_protocol::roster::{Roster, Rosters};
 use coravel_types::FeatureLevel;
 
@@ -115,23 +116,34 @@ pub async fn accept_lost_head(
     Ok(Ok(()))
 }
 
-/// Commits the placement map of `head`, and returns its rosters.
+/// Commits the lock digests and the placement map of `head`, and returns its rosters.
 async fn adopt_head(
     replica: &Replica,
     leadership: &Leadership,
     head: &Head,
     is_unfenced: bool,
 ) -> Result<Result<Rosters, Refusal>, CatalogFailure> {
-    let placement = (leadership.lease.streams.fetch_placement(head.placement)).await;
+    let placement = leadership
+        .lease
+        .streams
+        .fetch_placement(head.placement)
+        .await;
     if placement.is_none() && !is_unfenced {
         return Err(build_unavailable(
             "no node has sent the placement map of the lost head",
         ));
     }
     // A head shows that every process supported this level, whatever that of the backup is.
-    let commands = vec![InternalCommand::RaiseFeatureLevel(
-        FeatureLevel::TICKETS_AND_LEASES,
-    )];
+    let level = match head.lock_digests {
+        Some(_) => LOCK_DIGEST_LEVEL,
+        None => FeatureLevel::TICKETS_AND_LEASES,
+    };
+    let mut commands = vec![InternalCommand::RaiseFeatureLevel(level)];
+    commands.extend(
+        head.lock_digests
+            .map(Box::new)
+            .map(InternalCommand::AdoptLockDigests),
+    );
     if let Err(refusal) = run_internal_commands(replica, leadership.clock, commands).await? {
         return Ok(Err(refusal));
     }

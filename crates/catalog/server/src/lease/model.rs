@@ -46,6 +46,7 @@ struct Entry {
 }
 
 #[derive(Clone, Copy)]
+#[expect(clippy::large_enum_variant, reason = "the model copies requests")]
 enum Request {
     Report,
     Promise(LeaseEpoch),
@@ -121,7 +122,10 @@ impl Catalog {
     }
 
     fn is_enforced(&self) -> bool {
-        (self.get_state().record.as_ref()).is_some_and(|record| record.is_enforced)
+        self.get_state()
+            .record
+            .as_ref()
+            .is_some_and(|record| record.is_enforced)
     }
 
     fn commit_command(&mut self, rng: &mut impl Rng, edit: impl FnOnce(&mut Entry)) {
@@ -137,7 +141,8 @@ impl Catalog {
         self.configured_lease = Duration::from_secs(rng.random_range(2..=6));
         (self.broadcast, self.lost_head) = (Request::Report, None);
         self.is_awaited = [false; NODE_COUNT];
-        (self.messages).retain(|(_, message)| matches!(message, Message::Transfer(..)));
+        self.messages
+            .retain(|(_, message)| matches!(message, Message::Transfer(..)));
         self.commit_command(rng, |_| ());
     }
 }
@@ -187,7 +192,9 @@ impl Model {
         let range = [0..2, 2..4, 0..3, 0..4][self.rng.random_range(0..4)].clone();
         Roster(std::array::from_fn(|slot| {
             let indexes = range.clone().map(|index| slot * NODES_PER_SLOT + index);
-            (indexes.map(|index| (get_node_id(index), self.nodes[index].disk))).collect()
+            indexes
+                .map(|index| (get_node_id(index), self.nodes[index].disk))
+                .collect()
         }))
     }
 
@@ -331,7 +338,9 @@ impl Model {
     }
 
     fn deliver_messages(&mut self, catalog: &mut Catalog) {
-        let due = (catalog.messages).extract_if(.., |(time_ms, _)| *time_ms <= self.now_ms);
+        let due = catalog
+            .messages
+            .extract_if(.., |(time_ms, _)| *time_ms <= self.now_ms);
         for (_, message) in Vec::from_iter(due) {
             let clocks = catalog.replicas.map(|(_, rate)| self.read_clock(rate));
             match message {
@@ -345,15 +354,18 @@ impl Model {
                     catalog.tracker.handle_report(report);
                 }
                 Message::TransferRequest(index, requested_at) => {
-                    let transfer =
-                        (catalog.replicas[1 - index].0).build_transfer(clocks[1 - index]);
+                    let transfer = catalog.replicas[1 - index]
+                        .0
+                        .build_transfer(clocks[1 - index]);
                     self.send_message(catalog, Message::Transfer(index, requested_at, transfer));
                 }
                 Message::Transfer(index, mut requested_at, transfer) => {
                     if self.variant == Variant::TransferFromReplyTime {
                         requested_at = clocks[index];
                     }
-                    (catalog.replicas[index].0).handle_transfer(transfer, requested_at);
+                    catalog.replicas[index]
+                        .0
+                        .handle_transfer(transfer, requested_at);
                 }
             }
         }
@@ -390,7 +402,7 @@ impl Model {
                     catalog.restart_epoch,
                     entry.record.as_ref().map_or(0, |record| record.revision),
                 );
-                (catalog.lost_head, catalog.broadcast) = (Some(head), Request::Report);
+                (catalog.lost_head, catalog.broadcast) = (Some(*head), Request::Report);
             }
             Step::Idle | Step::AwaitNodes => catalog.broadcast = Request::Report,
             Step::RequestPromises(epoch) => catalog.broadcast = Request::Promise(epoch),
@@ -405,12 +417,14 @@ impl Model {
             Step::IssueHeads if catalog.tracker.is_round_due(now, false) => {
                 let record = entry.record.as_ref().unwrap();
                 let head = Head {
+                    lock_digests: None,
                     epoch: record.epoch,
                     position,
                     placement: Digest(self.rng.random()),
                     lease_ms: record.lease_ms,
                 };
-                (self.placements).insert(head.placement, record.rosters.clone());
+                self.placements
+                    .insert(head.placement, record.rosters.clone());
                 let number = catalog.tracker.start_round(head, now).number;
                 catalog.broadcast = Request::Round(number, head);
             }
@@ -454,7 +468,10 @@ impl Model {
     }
 
     fn check_invariants(&self) -> Result<(), &'static str> {
-        let mut serving = (self.catalogs.iter()).filter(|catalog| self.is_serving(catalog));
+        let mut serving = self
+            .catalogs
+            .iter()
+            .filter(|catalog| self.is_serving(catalog));
         let Some(catalog) = serving.next() else {
             return Ok(());
         };
@@ -483,7 +500,9 @@ impl Model {
                 self.start_catalog(log);
             }
         }
-        (self.is_serving(&self.catalogs[0]).then_some(())).ok_or("no catalog serves")
+        self.is_serving(&self.catalogs[0])
+            .then_some(())
+            .ok_or("no catalog serves")
     }
 }
 

@@ -130,7 +130,10 @@ fn encode_whole_placement(
 /// The nodes of an operator without a slot store nothing, and register again after a restore.
 fn has_same_placement(older: &ClusterMap, newer: &ClusterMap) -> bool {
     let [older_hosts, newer_hosts] = [older, newer].map(|map| {
-        let nodes = (map.nodes.iter()).filter(|(id, _)| map.get_grant(id.operator).is_some());
+        let nodes = map
+            .nodes
+            .iter()
+            .filter(|(id, _)| map.get_grant(id.operator).is_some());
         nodes.map(|(id, node)| (id, &node.registration.host))
     });
     older.membership == newer.membership

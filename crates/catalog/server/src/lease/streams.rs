@@ -57,7 +57,10 @@ impl LeaderLease {
 impl HeadStreams {
     /// Asks the nodes that have reported the placement `digest`, until one of them sends it.
     pub async fn fetch_placement(&self, digest: Digest) -> Option<PlacementMap> {
-        let mut senders: Vec<_> = (self.0.lock().values())
+        let mut senders: Vec<_> = self
+            .0
+            .lock()
+            .values()
             .filter(|entry| entry.placement == Some(digest) && !entry.fetches.is_closed())
             .map(|entry| entry.fetches.clone())
             .collect();
@@ -94,7 +97,11 @@ pub async fn serve_head_stream(
         last_placement_time: Instant::now(),
     };
     let exchange = exchange.exchange_messages(stream);
-    (leadership.ended.run_until_cancelled(exchange).await).unwrap_or(Ok(()))
+    leadership
+        .ended
+        .run_until_cancelled(exchange)
+        .await
+        .unwrap_or(Ok(()))
 }
 
 struct HeadExchange<'a> {
@@ -227,7 +234,11 @@ impl HeadExchange<'_> {
 
 async fn receive_placement(stream: &mut Stream) -> Result<Vec<u8>, RequestError> {
     let mut encoding = Vec::new();
-    while let Some(chunk) = (stream.receive_bytes().await?).filter(|chunk| !chunk.is_empty()) {
+    while let Some(chunk) = stream
+        .receive_bytes()
+        .await?
+        .filter(|chunk| !chunk.is_empty())
+    {
         encoding.extend_from_slice(&chunk);
         if encoding.len() > MAX_PLACEMENT_SIZE {
             let reason = format!("the placement map exceeds {MAX_PLACEMENT_SIZE} bytes");

@@ -62,7 +62,7 @@ pub enum Step {
     /// The catalog issues no heads.
     Idle,
     /// The history lacks this head. The catalog gives up its lease.
-    ReportLoss(Head),
+    ReportLoss(Box<Head>),
     /// Too few nodes are connected to start a fence.
     AwaitNodes,
     RequestPromises(LeaseEpoch),
@@ -128,7 +128,7 @@ impl LeaseTracker {
 
     pub fn decide_step(&mut self, state: &CatalogState) -> Step {
         if let Some(head) = self.find_lost_head(state) {
-            return Step::ReportLoss(head);
+            return Step::ReportLoss(Box::new(head));
         }
         let Some(roster) = state.roster else {
             return Step::Idle;
@@ -196,8 +196,9 @@ impl LeaseTracker {
                 nonce: self.nonce,
             }),
         };
-        let foreign_record =
-            (state.record).filter(|record| record.incarnation != state.position.incarnation);
+        let foreign_record = state
+            .record
+            .filter(|record| record.incarnation != state.position.incarnation);
         let delay = get_expiry_delay(foreign_record.map_or(0, |record| record.lease_ms));
         // Each fence quorum has an honest node that acknowledged the last round of the old lease.
         let expiry = self.find_quorum_value(rosters, QuorumKind::Fence, |report| {
@@ -265,7 +266,9 @@ impl LeaseTracker {
 
     /// Returns the members of `rosters` that have no recent report from their listed disk.
     pub fn list_absent_nodes(&self, rosters: &Rosters, now: Instant) -> Vec<NodeId> {
-        let members = (rosters.list_rosters()).flat_map(|roster| roster.0.iter().flatten());
+        let members = rosters
+            .list_rosters()
+            .flat_map(|roster| roster.0.iter().flatten());
         let absent = members.filter(|&(&node, &disk)| {
             !(self.find_report(node, disk)).is_some_and(|report| is_recent(report, now))
         });

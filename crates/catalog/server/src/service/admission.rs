@@ -5,7 +5,7 @@ use coravel_protocol::catalog::{CatalogFailure, CatalogRequest, QueryOutcome};
 use coravel_runtime::Buffer;
 use coravel_transport::{FairQuota, MAX_MESSAGE_SIZE, Party, QuotaPermit, get_max_tunnel_count};
 use coravel_types::tagged::{DecodeError, decode_value};
-use coravel_types::{Identity, MAX_SEGMENTS_PER_OBJECT, Software};
+use coravel_types::{Identity, MAX_SEGMENTS_PER_OBJECT, SoftwareVersion};
 use minicbor::{Decoder, data::Type};
 use parking_lot::Mutex;
 use std::collections::HashMap;
@@ -74,13 +74,15 @@ impl RequestQuotas {
     ) -> Result<(CatalogRequest, RequestPermits), CatalogFailure> {
         let refuse_message = |error| build_unavailable(format!("invalid request: {error}"));
         let acquire_permit = |quota: &FairQuota, amount, resource| {
-            (quota.try_acquire(caller, amount)).ok_or_else(|| build_quota_failure(resource))
+            quota
+                .try_acquire(caller, amount)
+                .ok_or_else(|| build_quota_failure(resource))
         };
         let item_count = count_items(&message).map_err(refuse_message)?;
         let size = MIN_MEMORY_PER_REQUEST + message.len() + item_count * MEMORY_PER_ITEM;
         let mut memory = acquire_permit(&self.memory, size, "request memory")?;
         let request = decode_value(&message)
-            .map_err(|error| build_unavailable(Software::describe_unknown_request(error)))?;
+            .map_err(|error| build_unavailable(SoftwareVersion::describe_unknown_request(error)))?;
         let kind = match request {
             CatalogRequest::Command(..) => {
                 Some((&self.command_bytes, message.len(), "command bytes"))
@@ -166,7 +168,10 @@ impl Default for QueryPermits {
 
 impl QueryPermits {
     pub async fn acquire_permit(&self, caller: Identity) -> [OwnedSemaphorePermit; 2] {
-        let party_permits = (self.by_party.lock().entry(caller.into()))
+        let party_permits = self
+            .by_party
+            .lock()
+            .entry(caller.into())
             .or_insert_with(|| Arc::new(Semaphore::new(MAX_RUNNING_QUERIES_PER_PARTY)))
             .clone();
         let party_permit = party_permits.acquire_owned().await;

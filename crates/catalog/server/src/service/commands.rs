@@ -1,20 +1,21 @@
 //! Checks a command before it is proposed.
 
+use super::commit::check_key_form;
 use super::events::Caller;
 use super::map_changes::{run_planned_command, set_maintenance};
 use super::tickets::commit_in_ticket_order;
 use super::{leadership::get_leadership, reads::wait_for_commits};
 use crate::clock::CatalogClock;
+use crate::lease::{is_lease_enforced, wait_until_settled};
 use crate::replica::Replica;
-use coravel_catalog_state::{
-    InternalCommand, LogCommand, describe_action, is_planned_command, validate_command,
-};
+use coravel_catalog_controller::is_planned_command;
+use coravel_catalog_state::{LogCommand, describe_action, validate_command};
 use coravel_pki::{find_operator_keys, list_public_keys};
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
-use coravel_protocol::command::{AdminCommand, Command, Mutation, MutationOrder, Refusal};
+use coravel_protocol::command::{AdminCommand, Command, MutationOrder, Refusal};
 use coravel_protocol::erasure::ErasureCommand;
 use coravel_protocol::events::Action;
-use coravel_types::{CertificateChain, GatewayId, Identity, OperatorId};
+use coravel_types::{CertificateChain, Identity, OperatorId};
 
 pub async fn run_command(
     replica: &Replica,
@@ -51,8 +52,19 @@ pub async fn run_command(
     let command = match (command, caller) {
         (Command::Mutate(mut mutation), Identity::Gateway(gateway)) => {
             if let MutationOrder::Ticket(order) = mutation.order {
-                return commit_in_ticket_order(replica, &leadership, gateway, mutation, order)
-                    .await;
+                let needs_settlement = replica
+                    .state
+                    .needs_settlement(gateway.hospital, &mutation.operation)
+                    .map_err(|error| replica.stop_with_error(error.into()))?;
+                let outcome =
+                    commit_in_ticket_order(replica, &leadership, gateway, mutation, order).await?;
+                if needs_settlement && outcome.is_ok() && is_lease_enforced(replica) {
+                    let settlement = Box::pin(wait_until_settled(replica, &leadership, true)).await;
+                    settlement.map_err(|failure| CatalogFailure::OutcomeUnknown {
+                        reason: failure.to_string(),
+                    })?;
+                }
+                return Ok(outcome);
             }
             if let Err(refusal) = check_key_form(replica, gateway, &mutation)? {
                 return Ok(Err(refusal));
@@ -72,16 +84,6 @@ pub async fn run_command(
         (command, _) => command,
     };
     commit_command(replica, clock, caller, command).await
-}
-
-/// The state machine checks the same, but the log and the archive would then have a plain key.
-pub(super) fn check_key_form(
-    replica: &Replica,
-    gateway: GatewayId,
-    mutation: &Mutation,
-) -> Result<CommandOutcome, CatalogFailure> {
-    let result = replica.state.check_key_form(gateway.hospital, mutation);
-    result.map_err(|error| replica.stop_with_error(error.into()))
 }
 
 /// Commits an administrator's `command`, and then its event. A finalization can be what turns the
@@ -123,25 +125,6 @@ async fn commit_command(
         .collect())
 }
 
-/// Commits `commands` in one entry, and returns the first refusal.
-pub async fn run_internal_commands(
-    replica: &Replica,
-    clock: CatalogClock,
-    commands: Vec<InternalCommand>,
-) -> Result<CommandOutcome, CatalogFailure> {
-    let unix_ms = clock.get_unix_ms();
-    let commands: Vec<_> = commands
-        .into_iter()
-        .map(|command| LogCommand::Internal { command, unix_ms })
-        .collect();
-    Ok(replica
-        .proposals
-        .propose_commands(&commands)
-        .await?
-        .into_iter()
-        .collect())
-}
-
 /// Certificates expire, so they cannot be verified in the deterministic state machine.
 fn verify_signatures(replica: &Replica, caller: Identity, command: &Command) -> CommandOutcome {
     let deny = |reason: String| Refusal::PermissionDenied { reason };
@@ -178,7 +161,8 @@ fn verify_signatures(replica: &Replica, caller: Identity, command: &Command) -> 
         | Command::Administer(AdminCommand::CheckRevocation {
             signed: Some(signed),
             ..
-        }) => (get_credentials().get_trust_anchor())
+        }) => get_credentials()
+            .get_trust_anchor()
             .verify_revocation(signed)
             .map_err(|error| deny(error.to_string())),
         _ => Ok(()),

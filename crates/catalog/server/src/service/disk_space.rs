@@ -94,7 +94,9 @@ impl DiskReport {
     /// because a half-empty page is not free, so deletions keep the charge of their largest command,
     /// which exceeds that of a cleanup, and a part of their margin.
     fn compute_reuse_credit(&self) -> u64 {
-        let margin_bytes = (self.reserved_bytes).saturating_sub(self.deletion_reserved_bytes);
+        let margin_bytes = self
+            .reserved_bytes
+            .saturating_sub(self.deletion_reserved_bytes);
         let reusable_bytes = self.freed_bytes.unwrap_or(0).saturating_mul(GROWTH_FACTOR);
         let deletion_bytes = self.sum_charge(Charge::estimate(0, MAX_DELETED_KEY_COUNT));
         let kept_bytes = (deletion_bytes + margin_bytes / 8).max(margin_bytes / 4);
@@ -108,10 +110,10 @@ impl DiskReport {
 }
 
 #[derive(Default)]
-pub struct DiskSpace(Mutex<Ledger>);
+pub struct DiskSpace(Mutex<SpaceAccounting>);
 
 #[derive(Default)]
-struct Ledger {
+struct SpaceAccounting {
     local_report: DiskReport,
     /// Of the voters that answered.
     reports: Vec<DiskReport>,
@@ -121,10 +123,11 @@ struct Ledger {
     current_charge: Charge,
 }
 
-impl Ledger {
+impl SpaceAccounting {
     fn get_quorum_latency(&self) -> Duration {
         let reports = self.reports.iter();
-        let mut latencies_ms = Vec::from_iter(reports.map(|it| it.append_latency_ms.unwrap_or(0)));
+        let mut latencies_ms =
+            Vec::from_iter(reports.map(|report| report.append_latency_ms.unwrap_or(0)));
         latencies_ms.sort_unstable();
         // If every voter answered, the reports include that of the leader that has just failed.
         let count = self.voter_count / 2 + 1 + usize::from(latencies_ms.len() == self.voter_count);
@@ -273,10 +276,10 @@ pub async fn watch_disk_space(
         let hosts = replica.list_voter_hosts();
         let reports = futures::future::join_all(hosts.iter().copied().map(fetch_report)).await;
         {
-            let mut ledger = replica.disk_space.0.lock();
-            ledger.reports = reports.into_iter().flatten().collect();
-            ledger.voter_count = hosts.len();
-            ledger.expire_charges(Instant::now(), charge_lifetime);
+            let mut accounting = replica.disk_space.0.lock();
+            accounting.reports = reports.into_iter().flatten().collect();
+            accounting.voter_count = hosts.len();
+            accounting.expire_charges(Instant::now(), charge_lifetime);
         }
         replica
             .metrics
@@ -348,7 +351,7 @@ fn measure_local_disk(replica: &Replica) {
 mod tests {
     use super::{SpaceClass::*, *};
 
-    fn build_ledger(free_sizes: &[u64]) -> Ledger {
+    fn build_accounting(free_sizes: &[u64]) -> SpaceAccounting {
         let build_report = |&free_bytes| DiskReport {
             free_bytes,
             reserved_bytes: 4 << 20,
@@ -356,10 +359,10 @@ mod tests {
             state_bytes: 1 << 20,
             ..DiskReport::default()
         };
-        Ledger {
+        SpaceAccounting {
             reports: free_sizes.iter().map(build_report).collect(),
             voter_count: 5,
-            ..Ledger::default()
+            ..SpaceAccounting::default()
         }
     }
 
@@ -371,10 +374,13 @@ mod tests {
             (&[5, 5, 2], [false, false, true, true]),
             (&[1, 1, 1, 1, 1], [false, false, false, true]),
         ] {
-            let mut ledger =
-                build_ledger(&Vec::from_iter(free_sizes.iter().map(|size| size << 20)));
-            let is_admitted = [NewData, Deletion, HospitalSetting, Control]
-                .map(|class| ledger.admit_charge(class, Charge::estimate(100, 1)).is_ok());
+            let mut accounting =
+                build_accounting(&Vec::from_iter(free_sizes.iter().map(|size| size << 20)));
+            let is_admitted = [NewData, Deletion, HospitalSetting, Control].map(|class| {
+                accounting
+                    .admit_charge(class, Charge::estimate(100, 1))
+                    .is_ok()
+            });
             assert_eq!(is_admitted, expected, "{free_sizes:?}");
         }
     }
@@ -388,18 +394,18 @@ mod tests {
             (&[1, 900, 1, 800], 800),
             (&[1, 900, 1], 900),
         ] {
-            let mut ledger = build_ledger(&vec![0; latencies_ms.len()]);
-            for (report, &latency_ms) in ledger.reports.iter_mut().zip(latencies_ms) {
+            let mut accounting = build_accounting(&vec![0; latencies_ms.len()]);
+            for (report, &latency_ms) in accounting.reports.iter_mut().zip(latencies_ms) {
                 report.append_latency_ms = Some(latency_ms);
             }
-            let latency = ledger.get_quorum_latency();
+            let latency = accounting.get_quorum_latency();
             assert_eq!(latency.as_millis(), expected_ms, "{latencies_ms:?}");
         }
     }
 
     #[test]
     fn problem_starts_before_a_refill_no_longer_fits() {
-        let reports = build_ledger(&[3 << 20, (3 << 20) - 1, (2 << 20) - 1]).reports;
+        let reports = build_accounting(&[3 << 20, (3 << 20) - 1, (2 << 20) - 1]).reports;
         let has_problem = |report: &DiskReport| describe_refill_shortage(*report).is_some();
         assert_eq!(
             Vec::from_iter(reports.iter().map(has_problem)),
@@ -417,16 +423,16 @@ mod tests {
             (3900, 1 << 20, true),
             (3828, 1 << 20, false),
         ] {
-            let mut ledger = build_ledger(&[free_kib << 10; 5]);
-            for report in &mut ledger.reports {
+            let mut accounting = build_accounting(&[free_kib << 10; 5]);
+            for report in &mut accounting.reports {
                 report.freed_bytes = Some(freed_kib << 10);
                 assert!(report.is_low());
             }
-            let is_admitted = ledger
+            let is_admitted = accounting
                 .admit_charge(NewData, Charge::estimate(100, 1))
                 .is_ok();
             assert_eq!(is_admitted, expected, "{free_kib} {freed_kib}");
-            assert!(ledger.has_room(Deletion, Charge::estimate(100, 1)));
+            assert!(accounting.has_room(Deletion, Charge::estimate(100, 1)));
         }
     }
 
@@ -493,19 +499,19 @@ mod tests {
 
     #[test]
     fn charges_count_until_a_measurement_reflects_them() {
-        let mut ledger = build_ledger(&[4 << 20; 5]);
+        let mut accounting = build_accounting(&[4 << 20; 5]);
         let (charge, lifetime, start) = (
             Charge::estimate(20_000, 1000),
             CHECK_INTERVAL,
             Instant::now(),
         );
-        ledger.admit_charge(Deletion, charge).unwrap();
-        ledger.expire_charges(start, lifetime);
+        accounting.admit_charge(Deletion, charge).unwrap();
+        accounting.expire_charges(start, lifetime);
         assert_eq!(
-            ledger.admit_charge(Deletion, charge),
+            accounting.admit_charge(Deletion, charge),
             Err(Refusal::CatalogFull)
         );
-        ledger.expire_charges(start + lifetime, lifetime);
-        ledger.admit_charge(Deletion, charge).unwrap();
+        accounting.expire_charges(start + lifetime, lifetime);
+        accounting.admit_charge(Deletion, charge).unwrap();
     }
 }

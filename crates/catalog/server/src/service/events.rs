@@ -1,6 +1,6 @@
 //! Logs the actions of callers as events.
 
-use super::commands::run_internal_commands;
+use super::commit::run_internal_commands;
 use crate::clock::CatalogClock;
 use crate::replica::Replica;
 use coravel_catalog_state::InternalCommand;

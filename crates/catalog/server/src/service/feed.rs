@@ -3,9 +3,9 @@
 
 use super::{
     admission::RequestPermits,
-    dispatch::send_reply,
     leadership::get_leadership,
     reads::{check_started, prepare_read, wait_for_commits},
+    reply::send_reply,
 };
 use crate::error::RequestError;
 use crate::internal::PeerRequest;
@@ -107,7 +107,9 @@ impl PublishedMap {
     }
 
     fn find_delta(&self, base_version: Option<MapVersion>) -> Option<usize> {
-        (self.deltas.iter()).rposition(|(base, ..)| Some(*base) == base_version)
+        self.deltas
+            .iter()
+            .rposition(|(base, ..)| Some(*base) == base_version)
     }
 
     fn has_node_maps(&self) -> bool {
@@ -241,7 +243,7 @@ pub fn apply_map(replica: &Replica, map: &ClusterMap) {
 }
 
 /// Publishes each new map of the state machine.
-pub async fn follow_map(replica: Arc<Replica>) -> Result<(), ReplicaError> {
+pub async fn watch_map(replica: Arc<Replica>) -> Result<(), ReplicaError> {
     let mut applied = replica.applied.clone();
     let mut published = replica.feed.map.borrow().clone();
     loop {
@@ -355,7 +357,7 @@ async fn push_updates(
             // Each lookup of a gateway waits for its map, so gateways go before the many nodes.
             tokio::task::yield_now().await;
         }
-        if !*replica.is_current.borrow() || (needs_lease(stream) && !may_serve(replica)) {
+        if !replica.health.current.is_set() || (needs_lease(stream) && !may_serve(replica)) {
             return Ok(());
         }
     }

@@ -3,8 +3,8 @@
 use super::leadership::Leadership;
 use crate::error::build_unavailable;
 use crate::replica::Replica;
+use coravel_catalog_controller::ClusterHealth;
 use coravel_catalog_raft::types::ReplicaId;
-use coravel_catalog_state::ClusterHealth;
 use coravel_pki::list_public_keys;
 use coravel_protocol::catalog::CatalogFailure;
 use coravel_types::{CertificateChain, ClusterMap, Revocation};
@@ -30,12 +30,14 @@ pub async fn compute_health(
 ) -> Result<ClusterHealth, CatalogFailure> {
     let map = replica.state.get_map();
     let observation = leadership.run_on_monitor(replica, move |monitor, state| {
-        Ok(match scope.has_nodes {
-            true => monitor.compute_health(state, Instant::now()),
-            false => Some(monitor.summarize_nodes(state, Instant::now())),
+        Ok(if scope.has_nodes {
+            monitor.compute_health(state, Instant::now())
+        } else {
+            Some(monitor.summarize_nodes(state, Instant::now()))
         })
     });
-    let mut health = (observation.await?)
+    let mut health = observation
+        .await?
         .ok_or_else(|| build_unavailable("the leader awaits the nodes' reports"))?;
     for (&id, node) in map.nodes.iter().filter(|_| scope.has_nodes) {
         if has_revoked_key(&map, &node.registration.certificate_chain) {
@@ -45,14 +47,21 @@ pub async fn compute_health(
     if scope.has_hosts {
         let membership = replica.get_view().membership;
         let voter_sets = membership.membership().get_joint_config().iter();
-        health.voter_sets =
-            (voter_sets.map(|voters| voters.iter().map(|id| id.host).collect())).collect();
+        health.voter_sets = voter_sets
+            .map(|voters| voters.iter().map(|id| id.host).collect())
+            .collect();
         let voters: BTreeSet<_> = membership.voter_ids().collect();
-        health.unavailable_hosts = (map.membership.catalog_addresses.keys().copied())
+        health.unavailable_hosts = map
+            .membership
+            .catalog_addresses
+            .keys()
+            .copied()
             .filter(|&host| voters.iter().all(|id| id.host != host))
             .collect();
         let silent_voters = find_silent_voters(replica, &map, voters).await;
-        (health.unavailable_hosts).extend(silent_voters.iter().map(|id| id.host));
+        health
+            .unavailable_hosts
+            .extend(silent_voters.iter().map(|id| id.host));
     }
     health.max_fill_percent = Some(replica.config.monitor.max_fill_percent);
     Ok(health)

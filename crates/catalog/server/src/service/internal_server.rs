@@ -1,10 +1,10 @@
 //! Serves the requests of other replicas and the administrator's requests about replicas.
 
-use super::dispatch::{build_role_failure, send_reply};
 use super::events::Caller;
-use super::{dates, feed, leadership, map_changes, reads};
+use super::reply::{build_role_failure, send_reply};
+use super::{dates, feed, map_changes, reads, reports};
 use crate::consensus::{
-    accepts_handover, admit_replica, answer_probe, build_log_report, build_unacknowledged_append,
+    accepts_handover, admit_replica, build_log_report, build_unacknowledged_append, handle_probe,
     send_export, serve_raft_message,
 };
 use crate::error::{RequestError, build_unavailable};
@@ -25,7 +25,6 @@ use coravel_transport::Stream;
 use coravel_types::tagged::Named;
 use coravel_types::{CatalogHostId, Identity};
 use openraft::LogIdOptionExt;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -88,7 +87,7 @@ async fn serve_peer_request(
             serve_raft_message(replica, stream, host, target, message).await
         }
         PeerRequest::Probe { promise } => {
-            send_reply(stream, answer_probe(replica, promise).await?).await
+            send_reply(stream, handle_probe(replica, promise).await?).await
         }
         PeerRequest::GetLogReport => send_reply(stream, build_log_report(replica)).await,
         PeerRequest::GetUnacknowledgedAppend {
@@ -112,16 +111,16 @@ async fn serve_peer_request(
             send_reply(stream, replica.disk_space.get_local_report()).await
         }
         PeerRequest::Ping { .. } => {
-            replica.ping_count.fetch_add(1, Relaxed);
+            replica.reachability.record_ping();
             send_reply(stream, ()).await
         }
         PeerRequest::RequestHandover => {
-            replica.is_handover_requested.store(true, Relaxed);
+            replica.reachability.request_handover();
             send_reply(stream, ()).await
         }
         PeerRequest::AcceptsHandover => send_reply(stream, accepts_handover(replica)).await,
         PeerRequest::ReportCutOffOperator(operator) => {
-            leadership::record_cut_off_operator(replica, operator).await?;
+            reports::record_cut_off_operator(replica, operator).await?;
             send_reply(stream, ()).await
         }
         PeerRequest::ReplaceHost { old, new, address } => {
@@ -151,7 +150,7 @@ async fn serve_peer_request(
         }
         PeerRequest::WatchHints => feed::serve_hints(replica, stream).await,
         PeerRequest::GetArchiveAge => {
-            let age = replica.backup_age.get_local_age();
+            let age = replica.archive.get_local_age();
             send_reply(stream, age.map(|age| age.as_millis() as u64)).await
         }
     }
@@ -208,7 +207,7 @@ fn confirm_disk(replica: &Replica) -> CommandOutcome {
     tracing::warn!("an administrator confirmed that the disk has not been rolled back");
     replica.restart.send_modify(|rule| rule.confirm_disk());
     replica.hash_comparer.confirm_disk();
-    replica.is_restore_confirmed.store(true, Relaxed);
+    replica.restore.set_confirmed(true);
     Ok(())
 }
 
@@ -220,7 +219,7 @@ fn describe_replica(replica: &Replica) -> ReplicaDescription {
         Phase::Electing { .. } => "electing",
         Phase::Active => "active",
     };
-    let is_connected = *replica.is_connected.borrow();
+    let is_connected = replica.health.connected.is_set();
     let keys = coravel_pki::list_public_keys(&replica.endpoint.get_credentials().get_chain());
     ReplicaDescription {
         public_key: keys.ok().and_then(|keys| keys.first().copied()),

@@ -3,7 +3,7 @@
 //! Such a catalog comes from an older release's disks or backup. Its replicas elect a leader and
 //! replay their logs, so the raise is an ordinary log entry and their states stay equal.
 
-use super::commands::run_internal_commands;
+use super::commit::run_internal_commands;
 use super::reads::wait_for_commits;
 use crate::error::{RequestError, build_unavailable};
 use crate::replica::Replica;
@@ -98,8 +98,14 @@ pub async fn intercept_request(
         CatalogRequest::Query(Query::GetProcess(query), ..) => Some(query),
         _ => None,
     };
-    if caller != Identity::Admin && process_query.is_some_and(|it| it.feature_levels.is_none()) {
-        (replica.level_gate.older_processes.lock()).insert(caller, Instant::now());
+    if caller != Identity::Admin
+        && process_query.is_some_and(|query| query.feature_levels.is_none())
+    {
+        replica
+            .level_gate
+            .older_processes
+            .lock()
+            .insert(caller, Instant::now());
     }
     match Box::pin(read_unserved_level(replica)).await? {
         None => Ok(None),

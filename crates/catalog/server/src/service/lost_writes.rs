@@ -1,6 +1,6 @@
 //! Compares the gateways' last acknowledged mutations with the catalog's history.
 
-use super::commands::run_internal_commands;
+use super::commit::run_internal_commands;
 use super::leadership::{Leadership, get_leadership};
 use super::reads::wait_for_commits;
 use crate::replica::Replica;
@@ -10,25 +10,16 @@ use coravel_protocol::catalog::{CatalogFailure, IncludedPositions, MAX_POSITION_
 use coravel_protocol::history::BranchPosition;
 use coravel_protocol::status::ClusterStatus;
 use coravel_types::{CatalogIncarnation, GatewayId, Identity};
-use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_REPORTING_GATEWAY_COUNT: usize = 4096;
-
-/// The soft state of one leader.
-#[derive(Default)]
-pub struct PositionReports {
-    /// The lost positions in each gateway's last `CatalogRequest::ReportPositions`.
-    positions: Mutex<BTreeMap<GatewayId, Vec<BranchPosition>>>,
-    /// The gateways for which this leader has committed `InternalCommand::RecordRollback`.
-    recorded_gateways: Mutex<BTreeSet<GatewayId>>,
-}
 
 struct CatalogHistory {
     incarnation: CatalogIncarnation,
     lineage: Lineage,
     branches: Branches,
     rollback_reporters: Vec<GatewayId>,
+    gateways_with_lost_locks: Vec<GatewayId>,
 }
 
 impl CatalogHistory {
@@ -40,9 +31,12 @@ impl CatalogHistory {
                 lineage: state.read_lineage()?,
                 branches: state.read_branches()?,
                 rollback_reporters: state.list_rollback_reporters()?,
+                gateways_with_lost_locks: state.list_gateways_with_lost_locks()?,
             })
         };
-        (run_blocking(read_rows).await).map_err(|error| replica.stop_with_error(error))
+        run_blocking(read_rows)
+            .await
+            .map_err(|error| replica.stop_with_error(error))
     }
 
     /// The history must include every commit that preceded the report of `position`.
@@ -73,19 +67,21 @@ pub async fn check_positions(
     // A deposed leader lacks its successor's branch.
     wait_for_commits(replica).await?;
     let history = CatalogHistory::read_state(replica).await?;
-    let has_branch = positions.iter().any(|it| it.branch.is_some());
+    let has_branch = positions.iter().any(|position| position.branch.is_some());
     let (lost, included): (Vec<_>, _) = positions
         .iter()
-        .partition(|it| history.has_lost_position(it));
+        .partition(|position| history.has_lost_position(position));
     if lost
         .iter()
-        .any(|it: &BranchPosition| it.incarnation == history.incarnation)
+        .any(|position: &BranchPosition| position.incarnation == history.incarnation)
         && replica.state.get_branch_position().is_some()
         && !reports.recorded_gateways.lock().contains(&gateway)
     {
         tracing::error!(%gateway, "the catalog has lost commits that it has acknowledged");
         let commands = vec![InternalCommand::RecordRollback(gateway)];
-        (run_internal_commands(replica, leadership.clock, commands).await).map(drop)?;
+        run_internal_commands(replica, leadership.clock, commands)
+            .await
+            .map(drop)?;
         reports.recorded_gateways.lock().insert(gateway);
     }
     if is_complete {
@@ -109,10 +105,15 @@ pub async fn add_loss_problems(
     let history = CatalogHistory::read_state(replica).await?;
     let mut losses = BTreeMap::new();
     for (&gateway, positions) in leadership.position_reports.positions.lock().iter() {
-        let lost = positions.iter().filter(|it| history.has_lost_position(it));
+        let lost = positions
+            .iter()
+            .filter(|position| history.has_lost_position(position));
         losses.extend(lost.map(|position| (position.incarnation, gateway)));
     }
-    let rollbacks = (history.rollback_reporters.iter()).map(|&it| (history.incarnation, it));
+    let rollbacks = history
+        .rollback_reporters
+        .iter()
+        .map(|&reporter| (history.incarnation, reporter));
     for (incarnation, gateway) in BTreeSet::from_iter(rollbacks.chain(losses)) {
         let description = if incarnation == history.incarnation {
             "it has acknowledged writes that the catalog has lost in a rollback: restore from an \
@@ -125,7 +126,16 @@ pub async fn add_loss_problems(
                  run `coravel catalog accept-loss {incarnation}`"
             )
         };
-        (status.processes).add_problem(Identity::Gateway(gateway), description);
+        status
+            .processes
+            .add_problem(Identity::Gateway(gateway), description);
+    }
+    for gateway in history.gateways_with_lost_locks {
+        let description = "a restore of the catalog has lost locks of its hospital, whose older data \
+            is therefore locked: set them again, and run `coravel object confirm-locks`";
+        status
+            .processes
+            .add_problem(Identity::Gateway(gateway), description.to_owned());
     }
     Ok(())
 }

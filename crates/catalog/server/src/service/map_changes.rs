@@ -1,55 +1,30 @@
 //! Plans each change of the cluster map on the leader, and logs the decision.
 
-use super::commands::run_internal_commands;
+use super::commit::run_internal_commands;
 use super::events::Caller;
 use super::health::{HealthScope, compute_health};
 use super::leadership::{Leadership, confirm_leadership, get_leadership};
 use super::party_status::compute_party_pause;
-use super::registrations::{RegistrationQueues, register_node};
+use super::registrations::register_node;
 use crate::error::build_unavailable;
 use crate::integrity::confirm_rows;
 use crate::replica::Replica;
+use coravel_catalog_controller::{
+    ClusterHealth, PlanOutcome, plan_adoption, plan_command, plan_host_replacement,
+    plan_maintenance,
+};
 use coravel_catalog_raft::storage::run_blocking;
 use coravel_catalog_state::{
-    ClusterHealth, InternalCommand, PlanOutcome, RowRanges, StateError, StateMachine,
-    describe_action,
+    InternalCommand, RowRanges, StateError, StateMachine, describe_action,
 };
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
 use coravel_protocol::events::{Action, Event};
 use coravel_protocol::head::PlacementMap;
 use coravel_runtime::read_wall_clock_ms;
-use coravel_types::{CatalogHostId, Identity, OperatorId, Revocation};
+use coravel_types::{CatalogHostId, Identity, Revocation};
 use futures::FutureExt;
-use std::collections::BTreeMap;
-use std::sync::Arc;
-use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{Instant, sleep};
-
-/// Orders the changes of the map, each of which is planned on the result of the last.
-#[derive(Default)]
-pub struct MapLocks {
-    /// Held from a plan until its command has applied.
-    pub change: Mutex<()>,
-    /// Taken before `change`, so that one operator's nodes have one position in its queue (I17).
-    operators: parking_lot::Mutex<BTreeMap<OperatorId, Arc<Mutex<()>>>>,
-    pub(super) registrations: RegistrationQueues,
-}
-
-impl MapLocks {
-    pub(super) async fn lock_operator(&self, caller: Identity) -> Option<OwnedMutexGuard<()>> {
-        let Identity::Node(node) = caller else {
-            return None;
-        };
-        let lock = self
-            .operators
-            .lock()
-            .entry(node.operator)
-            .or_default()
-            .clone();
-        Some(lock.lock_owned().await)
-    }
-}
 
 pub async fn run_planned_command(
     replica: &Replica,
@@ -65,7 +40,7 @@ pub async fn run_planned_command(
     let action = describe_action(&replica.state.get_map(), identity, &command);
     let event = action.and_then(|action| caller.build_event(replica, action));
     let plan =
-        move |state: &StateMachine, health: &_| state.plan_command(identity, &command, health);
+        move |state: &StateMachine, health: &_| plan_command(state, identity, &command, health);
     change_map(replica, &leadership, scope, event, plan).await
 }
 
@@ -90,7 +65,14 @@ pub async fn set_maintenance(
     let event = caller.build_event(replica, action);
     let plan = move |state: &StateMachine, health: &_| {
         let now_ms = read_wall_clock_ms();
-        state.plan_maintenance(caller.identity, &host, duration_seconds, now_ms, health)
+        plan_maintenance(
+            state,
+            caller.identity,
+            &host,
+            duration_seconds,
+            now_ms,
+            health,
+        )
     };
     let result = change_map(replica, &leadership, scope, event, plan).await;
     // The check visits every placement group, so an operator must not repeat it at once (I17).
@@ -101,7 +83,8 @@ pub async fn set_maintenance(
 }
 
 fn select_health_scope(command: &Command) -> HealthScope {
-    let is_host = |it: &Revocation| matches!(it, Revocation::Identity(Identity::Catalog(_)));
+    let is_host =
+        |revocation: &Revocation| matches!(revocation, Revocation::Identity(Identity::Catalog(_)));
     match command {
         Command::Administer(
             AdminCommand::DrainNode { .. }
@@ -133,7 +116,7 @@ pub async fn replace_host(
         has_hosts: true,
     };
     let plan = move |state: &StateMachine, health: &_| {
-        state.plan_host_replacement(old, new, address, health)
+        plan_host_replacement(state, old, new, address, health)
     };
     let event = caller.build_event(replica, Action::ReplaceCatalogHost { old, new });
     change_map(replica, &leadership, scope, event, plan).await
@@ -146,7 +129,7 @@ pub async fn adopt_placement(
     placement: &PlacementMap,
 ) -> Result<CommandOutcome, CatalogFailure> {
     let placement = placement.clone();
-    let plan = move |state: &StateMachine, _: &_| state.plan_adoption(&placement);
+    let plan = move |state: &StateMachine, _: &_| plan_adoption(state, &placement);
     change_map(replica, leadership, HealthScope::default(), None, plan).await
 }
 
@@ -184,7 +167,9 @@ pub(super) async fn plan_change<T: Send + 'static>(
         let (outcome, ranges) = RowRanges::record_reads(|| plan(&state, &health));
         outcome.map(|outcome| (outcome, ranges))
     });
-    let (outcome, ranges) = (result.await).map_err(|error| replica.stop_with_error(error))?;
+    let (outcome, ranges) = result
+        .await
+        .map_err(|error| replica.stop_with_error(error))?;
     // These plans decide whether the data and the catalog survive the loss of a process.
     if (scope.has_nodes || scope.has_hosts) && !replica.state.is_scrubbed() {
         confirm_rows(replica, ranges).await?;

@@ -2,6 +2,7 @@
 
 mod admission;
 mod commands;
+mod commit;
 mod dates;
 mod disk_space;
 mod dispatch;
@@ -17,20 +18,26 @@ mod party_status;
 mod proposals;
 mod reads;
 mod registrations;
+mod reply;
+mod reports;
 mod revocation_list;
+mod role;
+mod status;
 mod status_metrics;
 mod tickets;
 mod tunnels;
 
-pub use commands::run_internal_commands;
+pub use commit::run_internal_commands;
 pub use dates::{ReplicaClocks, track_clocks};
 pub use disk_space::{DiskSpace, watch_disk_space};
-pub use dispatch::{send_reply, serve_listener};
+pub use dispatch::serve_listener;
 pub use events::Caller;
-pub use feed::{ClusterFeed, apply_map, follow_map};
-pub use leadership::{Leadership, confirm_leadership, follow_role, get_leadership};
+pub use feed::{ClusterFeed, apply_map, watch_map};
+pub use leadership::{Leadership, confirm_leadership, get_leadership};
 pub use level_gate::LevelGate;
 pub use map_changes::adopt_placement;
 pub use proposals::{ProposalQueue, run_proposer};
 pub use reads::{ReadQueue, run_read_rounds, wait_for_commits};
+pub use reply::send_reply;
+pub use role::follow_role;
 pub use status_metrics::export_status;

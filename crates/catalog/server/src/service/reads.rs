@@ -8,7 +8,7 @@ use crate::consensus::ReadIndexSource;
 use crate::error::build_unavailable;
 use crate::integrity::run_confirmed_query;
 use crate::lease::wait_for_lease;
-use crate::replica::{Replica, wait_for_flag};
+use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::run_blocking;
 use coravel_protocol::catalog::{CatalogFailure, QueryOutcome};
@@ -119,7 +119,7 @@ pub async fn wait_for_commits(replica: &Replica) -> Result<(), CatalogFailure> {
     if replica.check_trusted().is_err() {
         let _ = timeout(
             CONFIRMATION_TIMEOUT,
-            wait_for_flag(&replica.is_trusted, true),
+            replica.health.trusted.wait_for_value(true),
         )
         .await;
         replica.check_trusted()?;
@@ -197,15 +197,22 @@ pub async fn run_local_query(
             | Query::GetUsage(_)
             | Query::LookupObject(_)
             | Query::GetSetting(_)
+            | Query::GetSettingDigest(_)
     );
     let blocking_time_us = &replica.reads.blocking_time_us;
     let is_inline = is_point_query && blocking_time_us.load(Relaxed) < MAX_INLINE_TIME_US;
     let start = Instant::now();
     let inline_result = is_inline
-        .then(|| (replica.state).run_bounded_query(caller, &query, MAX_INLINE_SEGMENT_COUNT))
+        .then(|| {
+            replica
+                .state
+                .run_bounded_query(caller, &query, MAX_INLINE_SEGMENT_COUNT)
+        })
         .and_then(Result::transpose);
     let result = if let Some(result) = inline_result {
-        (result.map(|outcome| (outcome, start.elapsed()))).map_err(ReplicaError::from)
+        result
+            .map(|outcome| (outcome, start.elapsed()))
+            .map_err(ReplicaError::from)
     } else {
         let state = replica.state.clone();
         let run = move || {

@@ -2,16 +2,15 @@
 
 use super::events::Caller;
 use super::health::HealthScope;
-use super::leadership::Leadership;
+use super::leadership::{Leadership, PendingRegistration};
 use super::map_changes::{commit_change, plan_change};
 use crate::replica::Replica;
-use coravel_catalog_state::{RegistrationPlan, StateMachine};
+use coravel_catalog_controller::{RegistrationPlan, plan_registrations};
+use coravel_catalog_state::StateMachine;
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::Command;
 use coravel_types::OperatorId;
 use futures::FutureExt;
-use parking_lot::Mutex;
-use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -23,26 +22,6 @@ const MAX_BATCH_SIZE: usize = 32;
 const PAUSE_PER_NODE: Duration = Duration::from_micros(200);
 
 type Reply = Result<CommandOutcome, CatalogFailure>;
-
-struct PendingRegistration {
-    caller: Caller,
-    command: Command,
-    reply: oneshot::Sender<Reply>,
-}
-
-/// Only the holder of an operator's lock removes its entries. Each has a handler that awaits it.
-#[derive(Default)]
-pub struct RegistrationQueues(Mutex<BTreeMap<OperatorId, VecDeque<PendingRegistration>>>);
-
-impl RegistrationQueues {
-    fn update_queue<T>(
-        &self,
-        operator: OperatorId,
-        update: impl FnOnce(&mut VecDeque<PendingRegistration>) -> T,
-    ) -> T {
-        update(self.0.lock().entry(operator).or_default())
-    }
-}
 
 /// Handles `command`, which is a `Command::RegisterNode` from a node of `operator`.
 pub async fn register_node(
@@ -59,7 +38,9 @@ pub async fn register_node(
         command,
         reply,
     };
-    (locks.registrations).update_queue(operator, |queue| queue.push_back(pending));
+    locks
+        .registrations
+        .update_queue(operator, |queue| queue.push_back(pending));
     loop {
         let guard = tokio::select! {
             biased;
@@ -82,12 +63,14 @@ async fn commit_batch(replica: &Replica, leadership: &Leadership, operator: Oper
     let queues = &leadership.map_locks.registrations;
     let requests: Vec<_> = queues.update_queue(operator, |queue| {
         let batch = queue.iter().take(MAX_BATCH_SIZE);
-        (batch.map(|pending| (pending.caller.identity, pending.command.clone()))).collect()
+        batch
+            .map(|pending| (pending.caller.identity, pending.command.clone()))
+            .collect()
     });
     let request_count = requests.len();
     let take_batch =
         |count| queues.update_queue(operator, |queue| Vec::from_iter(queue.drain(..count)));
-    let plan = move |state: &StateMachine, health: &_| state.plan_registrations(&requests, health);
+    let plan = move |state: &StateMachine, health: &_| plan_registrations(state, &requests, health);
     let RegistrationPlan { command, outcomes } =
         match plan_change(replica, leadership, HealthScope::default(), plan).await {
             Ok(plan) => plan,
@@ -109,7 +92,9 @@ async fn commit_batch(replica: &Replica, leadership: &Leadership, operator: Oper
     let result = commit_change(replica, leadership, command, events).await;
     for (pending, outcome) in batch.into_iter().zip(outcomes) {
         // A refusal can depend on an earlier registration of the batch.
-        let reply = (result.clone()).map(|committed| committed.and(outcome.map(drop)));
+        let reply = result
+            .clone()
+            .map(|committed| committed.and(outcome.map(drop)));
         drop(pending.reply.send(reply));
     }
     has_change

@@ -1,6 +1,6 @@
 //! The cluster's status as Prometheus metrics. Only a leader that a quorum confirms exports them.
 
-use super::leadership::compute_status;
+use super::status::compute_status;
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
 use coravel_protocol::scope::StatusScope;
@@ -22,22 +22,22 @@ type GaugeDefinition<T> = (&'static str, &'static str, fn(&T) -> u64);
 
 #[rustfmt::skip]
 const CLUSTER_GAUGES: &[GaugeDefinition<ClusterStatus>] = &[
-    ("writable", "1 if five operators accept writes", |it| it.writable.into()),
-    ("readable", "1 if every live segment has four reachable projections", |it| it.readable.into()),
-    ("unreadable_segments", "Live segments that are known not to be readable", |it| it.unreadable_segment_count),
-    ("unverified_segments", "Live segments that may or may not be readable", |it| it.unverified_segment_count),
-    ("redundancy_lag_seconds", "Age of the oldest commit that is not on all six owners", |it| it.redundancy_lag_seconds.ceil() as u64),
-    ("full_redundancy", "1 if every live segment is on all six owners", |it| it.full_redundancy.into()),
-    ("feature_level", "The feature level in force", |it| it.processes.feature_level.0.into()),
-    ("available_feature_level", "The highest level that every process supports", |it| it.processes.available_feature_level.0.into()),
-    ("process_problems", "Problems that processes report, and expired certificates", |it| it.processes.problem_count.into()),
-    ("objects", "Current objects", |it| it.object_count),
-    ("segments", "Live segments", |it| it.segment_count),
-    ("repair_pending_segments", "Projections to restore", |it| it.repair.pending_count),
-    ("repair_pending_bytes", "Size of the projections to restore", |it| it.repair.pending_bytes),
-    ("repair_bytes_per_second", "The rate of repair", |it| it.repair.bytes_per_second),
-    ("repair_unrecoverable_segments", "Segments without four reachable projections", |it| it.repair.unrecoverable_count),
-    ("repair_blocking_nodes", "Nodes with a full disk and pending projections", |it| it.repair_blocking_nodes.len() as u64),
+    ("writable", "1 if five operators accept writes", |status| status.writable.into()),
+    ("readable", "1 if every live segment has four reachable projections", |status| status.readable.into()),
+    ("unreadable_segments", "Live segments that are known not to be readable", |status| status.unreadable_segment_count),
+    ("unverified_segments", "Live segments that may or may not be readable", |status| status.unverified_segment_count),
+    ("redundancy_lag_seconds", "Age of the oldest commit that is not on all six owners", |status| status.redundancy_lag_seconds.ceil() as u64),
+    ("full_redundancy", "1 if every live segment is on all six owners", |status| status.full_redundancy.into()),
+    ("feature_level", "The feature level in force", |status| status.processes.feature_level.0.into()),
+    ("available_feature_level", "The highest level that every process supports", |status| status.processes.available_feature_level.0.into()),
+    ("process_problems", "Problems that processes report, and expired certificates", |status| status.processes.problem_count.into()),
+    ("objects", "Current objects", |status| status.object_count),
+    ("segments", "Live segments", |status| status.segment_count),
+    ("repair_pending_segments", "Projections to restore", |status| status.repair.pending_count),
+    ("repair_pending_bytes", "Size of the projections to restore", |status| status.repair.pending_bytes),
+    ("repair_bytes_per_second", "The rate of repair", |status| status.repair.bytes_per_second),
+    ("repair_unrecoverable_segments", "Segments without four reachable projections", |status| status.repair.unrecoverable_count),
+    ("repair_blocking_nodes", "Nodes with a full disk and pending projections", |status| status.repair_blocking_nodes.len() as u64),
     ("unreachable_slots", "Slots whose operator has no node up", count_unreachable_slots),
     ("usable_standbys", "Operators without a slot whose working disks can hold one", count_usable_standbys),
     ("catalog_voters_up", "Voting catalog replicas that answer the leader", count_voters_up),
@@ -45,10 +45,10 @@ const CLUSTER_GAUGES: &[GaugeDefinition<ClusterStatus>] = &[
 
 #[rustfmt::skip]
 const OPERATOR_GAUGES: &[GaugeDefinition<OperatorStatus>] = &[
-    ("operator_nodes", "Registered nodes", |it| it.node_count.into()),
-    ("operator_nodes_up", "Nodes that report to the leader", |it| it.up_node_count.into()),
-    ("operator_rebuilding", "1 during the operator's rebuild", |it| it.rebuilding.into()),
-    ("operator_audit_failures", "Projections that gateways found absent or wrong", |it| it.audit_failure_count),
+    ("operator_nodes", "Registered nodes", |operator| operator.node_count.into()),
+    ("operator_nodes_up", "Nodes that report to the leader", |operator| operator.up_node_count.into()),
+    ("operator_rebuilding", "1 during the operator's rebuild", |operator| operator.rebuilding.into()),
+    ("operator_audit_failures", "Projections that gateways found absent or wrong", |operator| operator.audit_failure_count),
 ];
 
 pub async fn export_status(
@@ -65,11 +65,16 @@ pub async fn export_status(
 }
 
 fn list_slot_holders(status: &ClusterStatus) -> impl Iterator<Item = &OperatorStatus> {
-    (status.operators.iter()).filter(|operator| operator.holds_slot())
+    status
+        .operators
+        .iter()
+        .filter(|operator| operator.holds_slot())
 }
 
 fn count_unreachable_slots(status: &ClusterStatus) -> u64 {
-    let reachable_count = list_slot_holders(status).filter(|it| it.reachable).count();
+    let reachable_count = list_slot_holders(status)
+        .filter(|operator| operator.reachable)
+        .count();
     SLOT_COUNT.saturating_sub(reachable_count) as u64
 }
 
@@ -82,7 +87,9 @@ fn count_usable_standbys(status: &ClusterStatus) -> u64 {
 
 fn count_voters_up(status: &ClusterStatus) -> u64 {
     let replicas = status.catalog.replicas.iter();
-    replicas.filter(|it| it.is_voter && it.is_up).count() as u64
+    replicas
+        .filter(|replica| replica.is_voter && replica.is_up)
+        .count() as u64
 }
 
 #[derive(Debug)]
@@ -103,7 +110,9 @@ impl Collector for StatusCollector {
         let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
         for (projections, &count) in status.segments_by_reachable_projections.iter().enumerate() {
             let labels = [("projections", projections.to_string())];
-            (family.encode_family(&labels)?).encode_gauge(&(count as f64))?;
+            family
+                .encode_family(&labels)?
+                .encode_gauge(&(count as f64))?;
         }
         let name = "coravel_cluster_operator_lost_seconds";
         let help = "Time since the operator's last report, or 0 while it has a node up";
@@ -126,7 +135,9 @@ impl Collector for StatusCollector {
             for operator in list_slot_holders(status) {
                 // The encoder does not escape label values.
                 let labels = [("operator", operator.name.escape_default().to_string())];
-                (family.encode_family(&labels)?).encode_gauge(&(get_value(operator) as f64))?;
+                family
+                    .encode_family(&labels)?
+                    .encode_gauge(&(get_value(operator) as f64))?;
             }
         }
         Ok(())

@@ -1,87 +1,20 @@
 //! Issues tickets, and logs their mutations in ticket order (I11).
 
-use super::commands::check_key_form;
+use super::commit::check_key_form;
 use super::leadership::{Leadership, get_leadership};
 use crate::error::build_unavailable;
 use crate::replica::Replica;
-use crate::ticket_queue::{Resource, TicketQueue};
-use coravel_catalog_state::{LogCommand, StateMachine, validate_ticket_request};
+use crate::ticket_queue::Resource;
+use coravel_catalog_state::{LogCommand, validate_ticket_request};
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{Command, Mutation, Refusal};
-use coravel_protocol::history::BranchId;
-use coravel_protocol::ticket::{Ticket, TicketGrant, TicketOrder, TicketScope, TicketTime};
+use coravel_protocol::ticket::{Ticket, TicketGrant, TicketOrder, TicketScope};
 use coravel_types::{GatewayId, Identity};
-use parking_lot::Mutex;
 use std::time::{Duration, Instant};
-use tokio::sync::oneshot;
-use tokio::time::timeout;
 
-/// A mutation is refused with `QueueTimeout` after this wait, and its gateway sends it again. It is
-/// below `TICKET_TIMEOUT`, so the ticket of a waiting mutation stays open.
-const MAX_QUEUE_DURATION: Duration = Duration::from_secs(2);
 /// A new leader that lacks the wall clocks of a majority issues no ticket for this long. It then
 /// dates tickets by its own clock.
 const SAMPLING_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// The tickets of one leadership.
-pub struct Tickets {
-    branch: BranchId,
-    created_at: Instant,
-    queue: Mutex<TicketQueue<oneshot::Sender<()>>>,
-}
-
-impl Tickets {
-    /// `state` includes every command of earlier leaders.
-    pub fn new(branch: BranchId, state: &StateMachine) -> Self {
-        let last_time = TicketTime::after_unix_ms(state.get_unix_ms().unwrap_or(0));
-        let created_at = Instant::now();
-        Self {
-            branch,
-            created_at,
-            queue: Mutex::new(TicketQueue::new(last_time, created_at)),
-        }
-    }
-
-    pub fn renew_ticket(&self, gateway: GatewayId, ticket: Ticket) {
-        if ticket.branch == self.branch {
-            let mut queue = self.queue.lock();
-            queue.renew_ticket(gateway, ticket.time, Instant::now());
-        }
-    }
-
-    pub fn release_ticket(&self, gateway: GatewayId, ticket: Ticket) {
-        if ticket.branch == self.branch {
-            self.queue.lock().release_ticket(gateway, ticket.time);
-        }
-    }
-
-    /// Returns `QueueTimeout` if a lower ticket still covers `resources` after `MAX_QUEUE_DURATION`.
-    async fn wait_for_predecessors(
-        &self,
-        gateway: GatewayId,
-        time: TicketTime,
-        resources: &[Resource],
-    ) -> CommandOutcome {
-        let deadline = Instant::now() + MAX_QUEUE_DURATION;
-        loop {
-            let (now, mut release) = (Instant::now(), None);
-            let create_watcher = || {
-                let (sender, receiver) = oneshot::channel();
-                release = Some(receiver);
-                sender
-            };
-            let expires_at =
-                (self.queue.lock()).poll_mutation(gateway, time, resources, now, create_watcher);
-            let Some((expires_at, release)) = expires_at.zip(release) else {
-                return Ok(());
-            };
-            if now >= deadline {
-                return Err(Refusal::QueueTimeout);
-            }
-            drop(timeout(expires_at.min(deadline) - now, release).await);
-        }
-    }
-}
 
 /// Needs no quorum: the state machine refuses the ticket of a deposed leader.
 pub fn issue_ticket(
@@ -105,8 +38,10 @@ pub fn issue_ticket(
     }
     let resources = Resource::list_for_scope(gateway.hospital, scope);
     let catalog_time = leadership.clock.get_ticket_time();
-    let time =
-        (tickets.queue.lock()).issue_ticket(gateway, resources, catalog_time, Instant::now());
+    let time = tickets
+        .queue
+        .lock()
+        .issue_ticket(gateway, resources, catalog_time, Instant::now());
     Ok(Ok(TicketGrant {
         ticket: Ticket {
             branch: tickets.branch,

@@ -1,6 +1,6 @@
 //! Relays the connections of callers that reach this replica but not its leader.
 
-use super::dispatch::send_reply;
+use super::reply::send_reply;
 use crate::error::{RequestError, build_unavailable};
 use crate::replica::Replica;
 use coravel_transport::{Stream, TunnelTarget};
@@ -18,7 +18,10 @@ pub async fn serve_tunnel(
     if replica.get_view().leader.is_none_or(|id| id.host != host) {
         return Err(build_unavailable(format!("catalog {host} is not its leader")).into());
     }
-    let address = (replica.dialer.get_address(host)).ok_or(RequestError::UnknownHost { host })?;
+    let address = replica
+        .dialer
+        .get_address(host)
+        .ok_or(RequestError::UnknownHost { host })?;
     let target = timeout(CONNECT_TIMEOUT, TunnelTarget::connect_address(&address))
         .await?
         .map_err(|error| build_unavailable(format!("cannot connect to {address}: {error}")))?;

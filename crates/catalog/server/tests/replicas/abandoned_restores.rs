@@ -47,7 +47,9 @@ async fn start_beside_empty_hosts(cluster: &mut Cluster, limit: Duration) -> boo
 
 async fn is_restore_serving(cluster: &Cluster, limit: Duration) -> bool {
     let list_buckets = async || cluster.list_buckets_on_host(0).await.ok();
-    (timeout(limit, wait_until("host 0 answers", list_buckets)).await).is_ok()
+    timeout(limit, wait_until("host 0 answers", list_buckets))
+        .await
+        .is_ok()
 }
 
 #[tokio::test]
@@ -140,8 +142,12 @@ async fn repeated_restore_gains_replicas_beside_a_replica_of_the_earlier_one() {
     cluster.spawn_host(4);
     cluster.describe_host(4).await;
     HOSTS[..4].iter().for_each(|&host| cluster.spawn_host(host));
-    let are_ready =
-        async || (HOSTS[..4].iter().all(|&host| cluster.is_host_ready(host))).then_some(());
+    let are_ready = async || {
+        HOSTS[..4]
+            .iter()
+            .all(|&host| cluster.is_host_ready(host))
+            .then_some(())
+    };
     wait_until("the replicas of the second restore are ready", are_ready).await;
     cluster.create_bucket("first").await;
 }

@@ -11,7 +11,7 @@ use coravel_catalog_raft::types::CommandBatch;
 use coravel_catalog_state::{EpochRecord, InternalCommand, LogCommand};
 use coravel_protocol::command::Command;
 use coravel_protocol::history::{Branch, BranchId};
-use coravel_types::{CatalogHostId, FeatureLevel, Identity, Software};
+use coravel_types::{CatalogHostId, FeatureLevel, Identity, SoftwareVersion};
 use openraft::EntryPayload;
 use std::fs;
 
@@ -119,14 +119,14 @@ async fn finalization_starts_a_generation_that_the_previous_one_can_replace() {
     copy_directory(&unchained, &stale);
     for host in HOSTS {
         let client = cluster.create_client(Identity::Catalog(CatalogHostId(host)));
-        let registration = Command::RegisterSoftware(Software::get_own());
+        let registration = Command::RegisterSoftware(SoftwareVersion::get_own());
         client.run_command(registration).await.unwrap();
     }
     let admin = cluster.create_client(Identity::Admin);
     let min_level = FeatureLevel::TICKETS_AND_LEASES;
-    (admin
+    admin
         .run_command(Command::FinalizeUpgrade { min_level })
-        .await)
+        .await
         .unwrap();
     let chained = wait_for_generation_after(&archive, &unchained).await;
     let expected = commit_and_archive(&cluster, "after", &[1]).await;
@@ -134,7 +134,11 @@ async fn finalization_starts_a_generation_that_the_previous_one_can_replace() {
     assert_eq!(list_paths(&archive), [unchained.clone(), chained.clone()]);
     for (generation, has_chain) in [(&unchained, false), (&chained, true)] {
         let records = read_records(generation);
-        assert!((records.iter()).all(|record| record.previous_hash.is_some() == has_chain));
+        assert!(
+            records
+                .iter()
+                .all(|record| record.previous_hash.is_some() == has_chain)
+        );
     }
 
     let summary = restore_paths(&cluster, &[&archive, &stale], false).unwrap();

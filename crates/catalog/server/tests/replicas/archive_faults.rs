@@ -78,7 +78,7 @@ async fn damaged_archive_fails_unless_another_host_covers_it_or_the_loss_is_acce
     wait_for_archive(&cluster, 1).await;
     let expected = commit_and_archive(&cluster, "bucket", &[1, 2]).await;
     cluster.crash_hosts(&HOSTS).await;
-    let [damaged, intact] = ["archive/host-1", "archive/host-2"].map(|it| cluster.get_path(it));
+    let [damaged, intact] = ["archive/host-1", "archive/host-2"].map(|name| cluster.get_path(name));
     let generation = list_paths(&damaged).remove(0);
     let [marker_path, log_path] = &list_paths(&generation.join("log"))[..] else {
         panic!("expected an end marker and one log file");
@@ -270,7 +270,8 @@ async fn wait_for_first_generation(cluster: Cluster) -> (Cluster, PathBuf, PathB
 #[tokio::test]
 async fn archiver_starts_a_generation_after_a_failed_fsync() {
     let (cluster, archive, generation) = start_with_generation().await;
-    let [marker, original, link] = ["log/0.end", "original", "link"].map(|it| generation.join(it));
+    let [marker, original, link] =
+        ["log/0.end", "original", "link"].map(|name| generation.join(name));
     fs::hard_link(&marker, &original).unwrap();
     // An fsync of /dev/null fails.
     std::os::unix::fs::symlink("/dev/null", &link).unwrap();
@@ -369,8 +370,10 @@ async fn archives_with_damage_at_different_entries_of_one_log_file_are_combined(
     for host in [1, 2] {
         wait_for_archive(&cluster, host).await;
     }
-    let archives = ["archive/host-1", "archive/host-2"].map(|it| cluster.get_path(it));
-    let log_directories = (archives.each_ref()).map(|it| list_paths(it)[0].join("log"));
+    let archives = ["archive/host-1", "archive/host-2"].map(|name| cluster.get_path(name));
+    let log_directories = archives
+        .each_ref()
+        .map(|name| list_paths(name)[0].join("log"));
     let mut offsets = Vec::new();
     for (prefix, directory) in ["first", "second"].into_iter().zip(&log_directories) {
         commit_and_archive(&cluster, prefix, &[1, 2]).await;
@@ -612,7 +615,7 @@ async fn check_log_file_beyond_the_end_marker(
 #[tokio::test]
 async fn restore_names_a_backup_file_in_its_directory_whose_commits_it_lacks() {
     let (mut cluster, archive, generation) = start_with_generation().await;
-    let [older, newer] = ["older", "files/newer"].map(|it| archive.join(it));
+    let [older, newer] = ["older", "files/newer"].map(|name| archive.join(name));
     fs::create_dir(archive.join("files")).unwrap();
     cluster.create_admin().write_backup(&older).await.unwrap();
     commit_and_archive(&cluster, "after", &[1]).await;

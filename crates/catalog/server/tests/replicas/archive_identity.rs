@@ -201,7 +201,7 @@ async fn archive_of_a_host_that_missed_the_rollback_counts_as_diverged() {
     for host in HOSTS {
         cluster.roll_back_disk(host, &format!("image{host}"));
     }
-    let [marked, unmarked] = ["archive/host-1", "unmarked"].map(|it| cluster.get_path(it));
+    let [marked, unmarked] = ["archive/host-1", "unmarked"].map(|name| cluster.get_path(name));
     fs::rename(cluster.get_path("archive/host-4"), &unmarked).unwrap();
     let old_generation = list_paths(&marked).remove(0);
     cluster.start_hosts(&HOSTS).await;
@@ -294,8 +294,12 @@ pub async fn start_at_level(level: FeatureLevel) -> Cluster {
         cluster.wipe_disk(id.host.0);
         let directory = DataDir::open_empty(&cluster.get_data_dir(id.host.0)).unwrap();
         let state = directory.open_offline_state().unwrap();
-        (state.apply_batch(&commands, &metadata, Durability::Deferred)).unwrap();
-        (directory.create_group(&state, RaftGroupId::FOUNDING, id, voters.into())).unwrap();
+        state
+            .apply_batch(&commands, &metadata, Durability::Deferred)
+            .unwrap();
+        directory
+            .create_group(&state, RaftGroupId::FOUNDING, id, voters.into())
+            .unwrap();
     }
     cluster.start_hosts(&HOSTS).await;
     cluster
@@ -383,14 +387,17 @@ async fn accepted_loss_does_not_cover_an_incarnation_that_ran_again_later() {
         cluster.wipe_disk(host);
     }
     let [archive, old, abandoned] =
-        ["archive/host-1", "old", "abandoned"].map(|it| cluster.get_path(it));
+        ["archive/host-1", "old", "abandoned"].map(|name| cluster.get_path(name));
     fs::rename(&archive, &old).unwrap();
     let summary = restore_host(&cluster, 0, &old).unwrap();
     let incarnation = summary.restored_position.incarnation;
     cluster.start_hosts(&HOSTS).await;
     cluster.create_bucket("abandoned").await;
     let admin = cluster.create_client(coravel_types::Identity::Admin);
-    (admin.run_command(Command::AcceptLoss(incarnation)).await).unwrap();
+    admin
+        .run_command(Command::AcceptLoss(incarnation))
+        .await
+        .unwrap();
     // The next snapshot has the accepted loss.
     cluster.crash_hosts(&[1]).await;
     remove_archive(&archive);
@@ -433,10 +440,13 @@ async fn restore_passes_over_an_abandoned_one_whose_loss_is_accepted_in_the_log(
     other.crash_hosts(&[0]).await;
 
     let admin = cluster.create_client(coravel_types::Identity::Admin);
-    (admin.run_command(Command::AcceptLoss(abandoned)).await).unwrap();
+    admin
+        .run_command(Command::AcceptLoss(abandoned))
+        .await
+        .unwrap();
     let expected = commit_and_archive(&cluster, "later", &[1]).await;
     cluster.crash_hosts(&HOSTS).await;
-    let paths = [&cluster, &other].map(|it| it.get_path("archive"));
+    let paths = [&cluster, &other].map(|cluster| cluster.get_path("archive"));
     let summary = restore_paths(&cluster, &[&paths[0], &paths[1]], false).unwrap();
     let position = summary.restored_position;
     assert!(position.incarnation != abandoned && position.index >= expected);

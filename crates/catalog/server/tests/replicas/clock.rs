@@ -144,9 +144,13 @@ fn restore_reports_the_wall_clock_of_a_commit_that_follows_a_downtime() {
     ];
     let commands = commands.map(|(command, unix_ms)| LogCommand::Internal { command, unix_ms });
     let metadata = encode_value(&AppliedState::default());
-    (machine.apply_batch(&commands, &metadata, Durability::Deferred)).unwrap();
+    machine
+        .apply_batch(&commands, &metadata, Durability::Deferred)
+        .unwrap();
     let snapshot = machine.open_snapshot().unwrap();
-    (snapshot.export_to_writer(File::create(&backup).unwrap())).unwrap();
+    snapshot
+        .export_to_writer(File::create(&backup).unwrap())
+        .unwrap();
     let options = coravel_catalog::RestoreOptions::from_path(&backup);
     let summary = restore_data_dir(&data_dir, CatalogHostId(0), &cluster.addresses, &options);
     assert_eq!(summary.unwrap().last_commit_unix_ms, Some(90_500));

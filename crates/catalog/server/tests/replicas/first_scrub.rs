@@ -8,7 +8,7 @@ use coravel_protocol::catalog::{CatalogRequest, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, SettingName};
 use coravel_protocol::status::ClusterStatus;
 use coravel_rpc::CatalogError;
-use coravel_types::{CatalogHostId, Identity, NodeId, OperatorId, Software, tagged::Tagged};
+use coravel_types::{CatalogHostId, Identity, NodeId, OperatorId, SoftwareVersion, tagged::Tagged};
 use std::{fmt::Debug, path::Path, time::Duration};
 
 /// A scrub of this many rows takes over 15 s.
@@ -33,7 +33,7 @@ async fn restart_with_damage(damage_state: impl FnOnce(&Path)) -> (Cluster, Writ
     cluster.start_hosts(&HOSTS).await;
     let writer = Writer::open(cluster.create_client(GATEWAY)).await;
     writer.create_bucket("scans").await.unwrap();
-    let registration = Command::RegisterSoftware(Software::get_own());
+    let registration = Command::RegisterSoftware(SoftwareVersion::get_own());
     writer.client.run_command(registration).await.unwrap();
     let creation = writer.create_setting(build_setting_name(), Bytes::from("first"));
     creation.await.unwrap();
@@ -156,7 +156,13 @@ async fn status_is_served_beside_commands_before_the_first_scrub_ends() {
         for _ in 0..10 {
             let call = cluster.call_host::<ClusterStatus>(&endpoint, 0, &CatalogRequest::GetStatus);
             let releases = call.await.0.unwrap().processes.releases;
-            assert_eq!(releases.iter().map(|it| it.gateway_count).sum::<u32>(), 1);
+            assert_eq!(
+                releases
+                    .iter()
+                    .map(|release| release.gateway_count)
+                    .sum::<u32>(),
+                1
+            );
         }
     };
     tokio::select! {
@@ -181,7 +187,9 @@ async fn restored_catalog_gains_its_voters_before_the_first_scrub_ends() {
     cluster.addresses = addresses;
     // An export would find the filler rows, so the learners copy the state first. One is not promoted.
     for host in [1, 2] {
-        [0, host].into_iter().for_each(|it| cluster.spawn_host(it));
+        [0, host]
+            .into_iter()
+            .for_each(|host| cluster.spawn_host(host));
         confirm_restore(&cluster, 0).await;
         wait_until("the learner has caught up", async || {
             (cluster.describe_host(host).await.phase == "active").then_some(())

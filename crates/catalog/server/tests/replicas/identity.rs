@@ -50,7 +50,9 @@ async fn restore_beside_old_quorum(
         cluster.add_address(host);
     }
     let incarnation = restore_host(cluster, 0, backup).unwrap().new_incarnation;
-    (NEW_HOSTS.into_iter()).for_each(|host| cluster.spawn_host(host));
+    NEW_HOSTS
+        .into_iter()
+        .for_each(|host| cluster.spawn_host(host));
     wait_for_voters(cluster, &NEW_HOSTS).await;
     cluster.addresses.extend(old_addresses);
     (incarnation, pauses)
@@ -251,7 +253,10 @@ async fn empty_replicas_join_a_restore_beside_the_old_leader() {
         .address;
     hosts[1..].iter().for_each(|&host| cluster.spawn_host(host));
     wait_until("the restored catalog's replicas are ready", async || {
-        (hosts.iter().all(|&host| cluster.is_host_ready(host))).then_some(())
+        hosts
+            .iter()
+            .all(|&host| cluster.is_host_ready(host))
+            .then_some(())
     })
     .await;
     cluster.create_bucket("first").await;
@@ -347,12 +352,14 @@ async fn restart_on_two_old_disks(cluster: &mut Cluster) {
     for host in [0, 1] {
         cluster.roll_back_disk(host, &format!("image{host}"));
     }
-    (RESTARTED_HOSTS.into_iter()).for_each(|host| cluster.spawn_host(host));
+    RESTARTED_HOSTS
+        .into_iter()
+        .for_each(|host| cluster.spawn_host(host));
     wait_until("the restarted replicas are ready", async || {
-        (RESTARTED_HOSTS
+        RESTARTED_HOSTS
             .iter()
-            .all(|&host| cluster.is_host_ready(host)))
-        .then_some(())
+            .all(|&host| cluster.is_host_ready(host))
+            .then_some(())
     })
     .await;
 }
@@ -429,7 +436,13 @@ async fn history_reveals_lost_commits_and_their_last_replica_keeps_its_files() {
     for index in 0..position.index {
         cluster.create_bucket(&format!("bucket{index}")).await;
     }
-    assert!((client.get_commit_history().await.unwrap()).has_lost_position(position));
+    assert!(
+        client
+            .get_commit_history()
+            .await
+            .unwrap()
+            .has_lost_position(position)
+    );
     for _ in 0..2 {
         cluster.spawn_host(2);
         let result = cluster.wait_for_exit(2).await;

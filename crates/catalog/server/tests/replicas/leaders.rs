@@ -8,7 +8,9 @@ use coravel_catalog::{CatalogAdmin, CatalogConfig};
 use coravel_protocol::catalog::{CatalogReply, CatalogRequest, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, Operation, Refusal, SettingName};
 use coravel_rpc::{CatalogClient, CatalogError};
-use coravel_types::{CatalogHostId, Identity, NodeId, OperatorId, Revocation, SegmentId, Software};
+use coravel_types::{
+    CatalogHostId, Identity, NodeId, OperatorId, Revocation, SegmentId, SoftwareVersion,
+};
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{fs, process, time::Duration};
@@ -37,7 +39,11 @@ async fn start_with_proxies() -> (Cluster, BTreeMap<(u32, u32), Proxy>) {
 
 async fn wait_for_other_leader(cluster: &Cluster, observer: u32, old_leader: u32) {
     wait_until("another replica leads", async || {
-        (cluster.describe_host(observer).await.leader).filter(|leader| leader.0 != old_leader)
+        cluster
+            .describe_host(observer)
+            .await
+            .leader
+            .filter(|leader| leader.0 != old_leader)
     })
     .await;
 }
@@ -197,10 +203,10 @@ async fn stalled_disks_of_a_quorum_end_readiness() {
         .for_each(|&host| stall_log(&cluster, host));
     tokio::spawn(async move { writer.create_bucket("first").await });
     wait_until("the stalled replicas are not ready", async || {
-        (followers[1..]
+        followers[1..]
             .iter()
-            .all(|&host| !cluster.is_host_ready(host)))
-        .then_some(())
+            .all(|&host| !cluster.is_host_ready(host))
+            .then_some(())
     })
     .await;
     let admin = cluster.create_client(Identity::Admin);
@@ -223,10 +229,10 @@ async fn two_followers_rejoin_beside_one_with_a_frozen_disk() {
         .iter()
         .for_each(|&host| cluster.spawn_host(host));
     wait_until("the restarted replicas are ready", async || {
-        (followers[2..]
+        followers[2..]
             .iter()
-            .all(|&host| cluster.is_host_ready(host)))
-        .then_some(())
+            .all(|&host| cluster.is_host_ready(host))
+            .then_some(())
     })
     .await;
     cluster.create_bucket("second").await;
@@ -246,7 +252,7 @@ async fn four_replicas_restart_beside_a_follower_that_stalls_on_an_uncommitted_e
     let last_index = cluster.describe_host(followers[0]).await.last_log_index;
     let stall = FsyncStall::new(cluster.get_data_dir(followers[0]).join("log"));
     cluster.crash_hosts(&followers[1..]).await;
-    let registration = Command::RegisterSoftware(Software::get_own());
+    let registration = Command::RegisterSoftware(SoftwareVersion::get_own());
     let command = tokio::spawn(async move { writer.client.run_command(registration).await });
     wait_until("the follower has received an entry", async || {
         (cluster.describe_host(followers[0]).await.last_log_index > last_index).then_some(())
@@ -345,7 +351,9 @@ async fn roll_back_beside_lagging_followers(
     let leader = cluster.find_leader().await;
     let followers = list_other_hosts(&[leader]);
     for &host in &followers[2..] {
-        (proxies[&(leader, host)].max_size_bytes).store(max_size_bytes, Relaxed);
+        proxies[&(leader, host)]
+            .max_size_bytes
+            .store(max_size_bytes, Relaxed);
     }
     let old_hosts = [followers[0], followers[1]];
     for host in old_hosts {
@@ -515,9 +523,9 @@ async fn paused_voter_retains_at_most_a_sixteenth_of_the_file_system() {
 
 async fn replace_host(cluster: &Cluster, old: u32, new: u32, address: String) {
     let admin = cluster.create_admin();
-    (admin
+    admin
         .replace_host(CatalogHostId(old), CatalogHostId(new), address)
-        .await)
+        .await
         .unwrap();
 }
 
@@ -559,7 +567,7 @@ async fn leader_that_is_elected_during_a_replacement_accepts_commands() {
             .catalog
             .replicas
             .iter()
-            .filter(|it| it.is_voter)
+            .filter(|replica| replica.is_voter)
             .count()
             == 3)
             .then_some(())

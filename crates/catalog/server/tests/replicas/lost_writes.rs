@@ -29,7 +29,7 @@ async fn find_problem(cluster: &Cluster) -> Option<String> {
     let mut problems = status.ok()?.processes.problems.into_iter();
     Some(
         problems
-            .find(|it| it.process == GATEWAY.to_string())?
+            .find(|problem| problem.process == GATEWAY.to_string())?
             .description,
     )
 }
@@ -57,7 +57,10 @@ async fn open_lease(cluster: &Cluster) -> SegmentId {
 async fn close_lease(cluster: &Cluster, segment: SegmentId) -> Verdict {
     let close = async |client: CatalogClient| {
         let lease = segment.lease;
-        (client.run_command(Command::CloseLease { lease }).await).unwrap();
+        client
+            .run_command(Command::CloseLease { lease })
+            .await
+            .unwrap();
         let segments = vec![segment];
         client.run_query(GetVerdicts { segments }).await.unwrap()
     };

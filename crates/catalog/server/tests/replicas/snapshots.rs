@@ -108,7 +108,11 @@ async fn replica_restarts_beside_two_that_await_a_snapshot() {
     std::fs::write(&state_path, checkpoint).unwrap();
     drop(pauses);
     wait_until("another replica leads", async || {
-        (cluster.describe_host(1).await.leader).filter(|leader| leader.0 != 0)
+        cluster
+            .describe_host(1)
+            .await
+            .leader
+            .filter(|leader| leader.0 != 0)
     })
     .await;
     let result = timeout(Duration::from_secs(15), cluster.start_hosts(&[0])).await;
@@ -157,7 +161,9 @@ async fn log_exceeds_max_log_bytes_until_the_receiver_of_a_snapshot_has_caught_u
     let follower = list_other_hosts(&[cluster.find_leader().await])[0];
     let get_log_bytes = || {
         let hosts = list_other_hosts(&[follower]).into_iter();
-        (hosts.map(|host| cluster.get_metric(host, "log_bytes"))).fold(0.0, f64::max)
+        hosts
+            .map(|host| cluster.get_metric(host, "log_bytes"))
+            .fold(0.0, f64::max)
     };
     let wait_for_purge = async |max_bytes| {
         wait_until("the logs are purged", async || {
@@ -178,7 +184,10 @@ async fn log_exceeds_max_log_bytes_until_the_receiver_of_a_snapshot_has_caught_u
             bucket: None,
             name: format!("later{index}"),
         };
-        (writer.create_setting(name, vec![7; 1 << 20].into()).await).unwrap();
+        writer
+            .create_setting(name, vec![7; 1 << 20].into())
+            .await
+            .unwrap();
         sleep(2 * CHECKPOINT_INTERVAL).await;
         (get_log_bytes() > 24e6).then_some(())
     })

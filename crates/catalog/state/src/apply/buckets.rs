@@ -1,7 +1,7 @@
 //! Buckets and settings.
 
 use super::order::compute_row_stamp;
-use super::{Batch, Request};
+use super::{ApplyTransaction, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
 use crate::records::{BucketNumber, BucketRecord, MarkerRecord, WriteOrder};
@@ -26,7 +26,7 @@ impl BucketRecord {
     }
 }
 
-impl Batch<'_> {
+impl ApplyTransaction {
     /// Keeps a delayed request out of a later bucket of the same name.
     pub(super) fn require_bucket(
         &self,
@@ -113,8 +113,10 @@ impl Batch<'_> {
         let prefix = Key::from_integer(number.0);
         let limits = self.state.header.limits;
         let uploads =
-            (self.tables).list_rows(UPLOADS, &prefix, limits.max_aborted_upload_count + 1)?;
-        let segment_count: usize = (uploads.iter())
+            self.tables
+                .list_rows(UPLOADS, &prefix, limits.max_aborted_upload_count + 1)?;
+        let segment_count: usize = uploads
+            .iter()
             .map(|(_, upload)| upload.segment_count as usize)
             .sum();
         if !self.tables.list_rows(OBJECTS, &prefix, 1)?.is_empty()
@@ -142,6 +144,7 @@ impl Batch<'_> {
             self.discard_upload(request.hospital, &key, &upload)?;
         }
         self.record_deleted_bucket(request.hospital, bucket, &record)?;
+        self.record_deleted_object_lock(request.hospital, bucket, &record)?;
         self.tables.remove(BUCKETS, &key)?;
         self.remove_history_start(number)?;
         self.tables.remove(NAME_KEYS, &prefix)?;
@@ -214,7 +217,10 @@ impl Batch<'_> {
             return Ok(None);
         };
         let key = Key::for_bucket_date_marker(row_key, signature.date.signer);
-        let date = (self.tables.get(MARKERS, &key)?).and_then(|marker| marker.order.signature);
+        let date = self
+            .tables
+            .get(MARKERS, &key)?
+            .and_then(|marker| marker.order.signature);
         Ok(date.filter(|date| date.unix_s <= signature.max_unix_s))
     }
 
@@ -224,7 +230,9 @@ impl Batch<'_> {
         row_key: &Key,
     ) -> StateResult<()> {
         if let Some(date) = self.get_storable_date(request)
-            && (self.find_signed_date(request, row_key)?).is_none_or(|it| it.unix_s < date.unix_s)
+            && self
+                .find_signed_date(request, row_key)?
+                .is_none_or(|signed_date| signed_date.unix_s < date.unix_s)
         {
             let key = Key::for_bucket_date_marker(row_key, date.signer);
             self.insert_marker(&key, &self.build_date_marker(date))?;
@@ -276,7 +284,7 @@ impl Batch<'_> {
             self.advance_signed_date(request, &Key::for_bucket(request.hospital, bucket))?;
         }
         match sealed.clone() {
-            Some(sealed) => (self.tables).insert(
+            Some(sealed) => self.tables.insert(
                 SETTINGS,
                 &key,
                 &Setting {

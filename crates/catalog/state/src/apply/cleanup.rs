@@ -1,6 +1,6 @@
 //! Garbage collection in bounded steps (I13). The monitor uses the same listings to find due work.
 
-use super::Batch;
+use super::ApplyTransaction;
 use crate::error::StateResult;
 use crate::keys::Key;
 use crate::records::{IndexRecord, SegmentKey, SegmentRecord};
@@ -19,7 +19,7 @@ pub(crate) struct QueueEntry<V> {
     pub unix_ms: u64,
 }
 
-impl<T: RawTable> Tables<T> {
+impl Tables {
     /// Returns the first entries of `queue` whose time is at most `through_unix_ms`.
     pub fn list_due_entries<V: Row>(
         &self,
@@ -67,8 +67,14 @@ impl<T: RawTable> Tables<T> {
         let mut keys = Vec::new();
         let mut start = Key::default();
         let open_leases = self.list_all_rows(OPEN_LEASES)?.into_iter();
-        for end in (open_leases.map(|(key, _)| key)).chain([start.to_prefix_end()]) {
-            for row in (self.scan_range(OUTCOMES, &start, &end)?).take(max_count - keys.len()) {
+        for end in open_leases
+            .map(|(key, _)| key)
+            .chain([start.to_prefix_end()])
+        {
+            for row in self
+                .scan_range(OUTCOMES, &start, &end)?
+                .take(max_count - keys.len())
+            {
                 keys.push(row?.0);
             }
             start = end.to_prefix_end();
@@ -77,7 +83,7 @@ impl<T: RawTable> Tables<T> {
     }
 }
 
-impl Batch<'_> {
+impl ApplyTransaction {
     pub(super) fn end_grace_periods(
         &mut self,
         through_unix_ms: u64,
@@ -92,7 +98,10 @@ impl Batch<'_> {
             .get_rules()
             .keeps_retained_parts_after_restore
             .then_some(self.state.header.incarnation_started_at);
-        for entry in (self.tables).list_due_entries(GRACE_QUEUE, through_unix_ms, batch_size)? {
+        for entry in self
+            .tables
+            .list_due_entries(GRACE_QUEUE, through_unix_ms, batch_size)?
+        {
             let key = &entry.target_key;
             self.tables.remove(GRACE_QUEUE, &entry.queue_key)?;
             let (segment, is_part) = GRACE_QUEUE
@@ -105,8 +114,9 @@ impl Batch<'_> {
                 }
             }
             let awaits_report = || -> StateResult<bool> {
-                let lease =
-                    (self.tables).get_required(LEASES, &Key::from_integer(segment.lease.0))?;
+                let lease = self
+                    .tables
+                    .get_required(LEASES, &Key::from_integer(segment.lease.0))?;
                 let election = elections.get(&lease.gateway.hospital);
                 Ok(election.is_some_and(|index| segment.lease.0 < index.0))
             };
@@ -116,7 +126,9 @@ impl Batch<'_> {
             {
                 self.count_released_segment(segment)?;
                 self.tables.remove(SEGMENTS, &Key::for_segment(segment))?;
-            } else if is_part && awaits_report()? {
+            } else if (is_part && awaits_report()?)
+                || self.may_have_lost_segment_lock(segment.lease)?
+            {
                 let queue_key = Key::from_integer(self.unix_ms).add_bytes(key.as_bytes());
                 self.tables.insert(GRACE_QUEUE, &queue_key, &())?;
                 if self.tables.find_last_unlisted_time()? >= Some(entry.unix_ms) {
@@ -151,8 +163,9 @@ impl Batch<'_> {
 
     fn trim_dead_segments(&mut self, through_unix_ms: u64) -> StateResult<()> {
         let batch_size = self.state.header.limits.cleanup_batch_size;
-        for entry in
-            (self.tables).list_trimmable_entries(DEAD_QUEUE, through_unix_ms, batch_size)?
+        for entry in self
+            .tables
+            .list_trimmable_entries(DEAD_QUEUE, through_unix_ms, batch_size)?
         {
             let segment = DEAD_QUEUE.decode_key(&entry.target_key, |key| key.read_segment())?;
             // Without its row such a segment is unknown, so a node that returns later would keep it.
@@ -188,7 +201,10 @@ impl Batch<'_> {
     pub(super) fn abort_abandoned_uploads(&mut self, through_unix_ms: u64) -> StateResult<()> {
         let batch_size = self.state.header.limits.cleanup_batch_size;
         let mut segment_count = 0;
-        for entry in (self.tables).list_due_entries(UPLOAD_QUEUE, through_unix_ms, batch_size)? {
+        for entry in self
+            .tables
+            .list_due_entries(UPLOAD_QUEUE, through_unix_ms, batch_size)?
+        {
             let upload = self.tables.get_required(UPLOADS, &entry.target_key)?;
             self.discard_upload(entry.value, &entry.target_key, &upload)?;
             segment_count += upload.segment_count as usize;

@@ -1,10 +1,11 @@
 //! Stores the cluster map, and applies the commands that change it without a plan.
 
-use super::Batch;
+use super::ApplyTransaction;
+use crate::branches::BRANCHES_ROW;
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
-use crate::log_command::Release;
-use crate::machine::{BRANCHES_ROW, LINEAGE_ROW};
+use crate::lineage::LINEAGE_ROW;
+use crate::log_command::OwnerRelease;
 use crate::map_store::{find_held_slot, store_map};
 use crate::records::WriteOrder;
 use crate::rollbacks::ROLLBACKS_ROW;
@@ -14,7 +15,7 @@ use coravel_protocol::history::Branch;
 use coravel_types::*;
 use std::sync::Arc;
 
-impl Batch<'_> {
+impl ApplyTransaction {
     /// Edits a copy of the map, and stores it as a new version if `edit` succeeds and changes it.
     pub(super) fn update_map(
         &mut self,
@@ -45,11 +46,11 @@ impl Batch<'_> {
     }
 
     /// Ignores each release whose assignment or disk has changed since it was decided (I9).
-    pub(super) fn release_owners(&mut self, releases: &[Release]) -> RequestResult<()> {
+    pub(super) fn release_owners(&mut self, releases: &[OwnerRelease]) -> RequestResult<()> {
         let mut marker_keys = Vec::new();
         self.update_map(|map| {
             for release in releases {
-                let Release {
+                let OwnerRelease {
                     group,
                     owner,
                     epoch,
@@ -107,7 +108,7 @@ impl Batch<'_> {
                 branch.started_unix_ms.checked_signed_diff(self.unix_ms);
         }
         self.state.branch = branch.id;
-        Ok((self.tables).insert(
+        Ok(self.tables.insert(
             BRANCHES_ROW.0,
             &Key::from_integer(BRANCHES_ROW.1),
             &branches,
@@ -118,13 +119,16 @@ impl Batch<'_> {
         self.require_feature_level(FeatureLevel::STRICT_RECOVERY)?;
         let mut reports = self.tables.read_rollback_reports()?;
         reports.insert(gateway, self.get_index());
-        (self.tables).insert(
+        self.tables.insert(
             ROLLBACKS_ROW.0,
             &Key::from_integer(ROLLBACKS_ROW.1),
             &reports,
         )?;
         // A lost commit may have completed any upload, so none is aborted for its age (I13).
-        for (key, hospital) in (self.tables).list_rows(UPLOAD_QUEUE, &Key::default(), usize::MAX)? {
+        for (key, hospital) in self
+            .tables
+            .list_rows(UPLOAD_QUEUE, &Key::default(), usize::MAX)?
+        {
             if hospital == gateway.hospital {
                 self.tables.remove(UPLOAD_QUEUE, &key)?;
             }
@@ -141,7 +145,8 @@ impl Batch<'_> {
         if self.get_rules().stores_restore_time {
             self.state.header.restored_unix_ms = Some(restored_unix_ms);
         }
-        (self.tables).remove(ROLLBACKS_ROW.0, &Key::from_integer(ROLLBACKS_ROW.1))?;
+        self.tables
+            .remove(ROLLBACKS_ROW.0, &Key::from_integer(ROLLBACKS_ROW.1))?;
         self.extend_lineage(CatalogPosition {
             incarnation: self.state.header.incarnation,
             index: CommitIndex(self.get_index().0 - 1),

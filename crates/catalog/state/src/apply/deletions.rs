@@ -1,7 +1,7 @@
 //! `DeleteVersions`: deletes keys and removes versions in one command.
 
 use super::objects::{KeyChange, check_precondition};
-use super::{Batch, Request};
+use super::{ApplyTransaction, Request};
 use crate::error::{RequestResult, StateResult};
 use crate::records::{BucketRecord, ObjectRecord};
 use coravel_protocol::command::Precondition;
@@ -19,7 +19,7 @@ struct KeyDeletions<'a> {
     deletes_key: bool,
 }
 
-impl Batch<'_> {
+impl ApplyTransaction {
     pub(super) fn delete_versions(
         &mut self,
         request: &Request,

@@ -1,6 +1,6 @@
 //! Replaces the record of the catalog's lease epoch.
 
-use super::Batch;
+use super::ApplyTransaction;
 use crate::epoch_record::{EPOCH_ROW, EpochRecord};
 use crate::error::RequestResult;
 use crate::keys::Key;
@@ -8,7 +8,7 @@ use coravel_protocol::command::Refusal;
 use coravel_types::FeatureLevel;
 use std::sync::Arc;
 
-impl Batch<'_> {
+impl ApplyTransaction {
     pub(super) fn set_epoch_record(&mut self, record: &EpochRecord) -> RequestResult<()> {
         self.require_feature_level(FeatureLevel::TICKETS_AND_LEASES)?;
         let current = self.state.epoch_record.as_ref();

@@ -3,7 +3,7 @@
 //! A request's ID is the hash of its segments, so an approval covers exactly the segments that the
 //! hospital's command has shown.
 
-use super::Batch;
+use super::ApplyTransaction;
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
 use crate::records::{ErasureRecord, SegmentKey, SegmentRecord};
@@ -22,7 +22,7 @@ const MAX_CHUNK_COUNT: u32 = 8192;
 /// The time in `ERASURE_QUEUE` of an approved request, which is always due.
 const APPROVED_TIME: u64 = 0;
 
-impl Batch<'_> {
+impl ApplyTransaction {
     pub(super) fn apply_erasure_command(
         &mut self,
         caller: Identity,
@@ -75,6 +75,7 @@ impl Batch<'_> {
         chunk_index: u32,
         segments: &[SegmentId],
     ) -> RequestResult<()> {
+        self.require_confirmed_locks(hospital)?;
         let key = Key::for_erasure(hospital, id);
         let mut record = match self.tables.get(ERASURES, &key)? {
             Some(record) => record,
@@ -128,6 +129,7 @@ impl Batch<'_> {
                 state: ErasureState::Open,
                 segment_count: 0,
                 size_bytes: 0,
+                has_chunks: None,
             },
             chunk_count: 0,
             hash: None,
@@ -205,6 +207,7 @@ impl Batch<'_> {
     }
 
     fn approve_erasure(&mut self, hospital: HospitalId, id: ErasureId) -> RequestResult<()> {
+        self.require_confirmed_locks(hospital)?;
         let mut record = self.require_erasure(hospital, id)?;
         ensure_valid!(
             record.request.state != ErasureState::Open,

@@ -1,12 +1,12 @@
 //! Appends to the event log.
 
-use super::Batch;
+use super::ApplyTransaction;
 use crate::error::RequestResult;
 use crate::log_command::InternalCommand;
 use coravel_protocol::events::{Action, EVENT_LOG_LEVEL, Event, EventKind};
 use coravel_types::{CommitIndex, Identity};
 
-impl Batch<'_> {
+impl ApplyTransaction {
     pub(super) fn record_events(&mut self, events: &[Event]) -> RequestResult<()> {
         self.require_feature_level(EVENT_LOG_LEVEL)?;
         Ok(self.tables.append_events(self.get_index(), events)?)

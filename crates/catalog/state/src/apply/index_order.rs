@@ -2,7 +2,7 @@
 //!
 //! Logs of those levels must replay identically, so these rules never change.
 
-use super::Batch;
+use super::ApplyTransaction;
 use super::rules::ApplyRules;
 use super::version_dates::HTTP_DATE_RESOLUTION_MS;
 use super::version_dates::MAX_CLOCK_SKEW_MS;
@@ -136,7 +136,7 @@ impl IndexOrder {
     }
 }
 
-impl Batch<'_> {
+impl ApplyTransaction {
     pub(super) fn are_tags_locked(&self, record: &ObjectRecord) -> bool {
         Some(self.unix_ms) < record.tags_locked_until_unix_ms
     }

@@ -3,7 +3,7 @@
 //! The markers of keys that the new bucket inherits match none of its own. So each bucket also has
 //! a signer's latest date for any key, and such a successor applies that date to all of its keys.
 
-use super::{Batch, Request};
+use super::{ApplyTransaction, Request};
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::records::{BucketRecord, MarkerRecord};
@@ -18,7 +18,7 @@ impl BucketRecord {
     }
 }
 
-impl Batch<'_> {
+impl ApplyTransaction {
     pub(super) fn check_inherited_date(
         &self,
         request: &Request,

@@ -3,22 +3,22 @@
 //! A named period is kept for `KEY_PERIOD_RETENTION`. The row of a bucket itself has the date before
 //! which its history is incomplete, and that of `ALL_BUCKETS` stands in for a missing one.
 
-use super::Batch;
+use super::ApplyTransaction;
 use super::objects::KeyChange;
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::records::{BucketNumber, ObjectRecord};
-use crate::tables::{KEY_PERIOD_QUEUE, KEY_PERIODS, RawTable, Table, Tables};
+use crate::tables::{KEY_PERIOD_QUEUE, KEY_PERIODS, Table, Tables};
 use coravel_protocol::versions::KeyPeriod;
 use coravel_types::FeatureLevel;
 use std::time::Duration;
 
-pub(crate) const KEY_PERIOD_RETENTION: Duration = Duration::from_hours(30 * 24);
+pub const KEY_PERIOD_RETENTION: Duration = Duration::from_hours(30 * 24);
 /// No command has this index.
 const ALL_BUCKETS: BucketNumber = BucketNumber(0);
 const HISTORY_STARTS: Table<u64> = KEY_PERIODS.with_value_type();
 
-impl<T: RawTable> Tables<T> {
+impl Tables {
     /// Returns the date before which `bucket` may have had keys that no row names.
     pub fn get_history_start(&self, bucket: BucketNumber) -> StateResult<u64> {
         let find_start =
@@ -29,7 +29,7 @@ impl<T: RawTable> Tables<T> {
     }
 }
 
-impl Batch<'_> {
+impl ApplyTransaction {
     /// Call when the feature level starts to record key periods. Earlier removals are unknown.
     pub(super) fn start_recording_key_periods(&mut self) -> StateResult<()> {
         match self.state.header.last_date_unix_ms {

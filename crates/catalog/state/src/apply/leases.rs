@@ -1,6 +1,6 @@
 //! Upload leases and the recorded outcomes of their requests (I11, I13).
 
-use super::Batch;
+use super::ApplyTransaction;
 use super::structure::check_operation_structure;
 use crate::error::{RequestResult, StateResult, ensure_valid, extract_outcome};
 use crate::keys::Key;
@@ -10,7 +10,7 @@ use crate::validation::build_denial;
 use coravel_protocol::command::{Mutation, Refusal};
 use coravel_types::{CatalogIncarnation, CommitIndex, GatewayId, GroupId, LeaseId};
 
-impl Batch<'_> {
+impl ApplyTransaction {
     pub(super) fn renew_lease(
         &mut self,
         gateway: GatewayId,
@@ -25,12 +25,17 @@ impl Batch<'_> {
         };
         let renewed_at = self.get_index();
         let record = OpenLease { lease, renewed_at };
-        Ok((self.tables).insert(OPEN_LEASES, &Key::from_integer(number.0), &record)?)
+        Ok(self
+            .tables
+            .insert(OPEN_LEASES, &Key::from_integer(number.0), &record)?)
     }
 
     fn open_lease(&mut self, lease: LeaseRecord) -> RequestResult<LeaseNumber> {
         let hospital = lease.gateway.hospital;
-        let open_count = (self.tables.list_all_rows(OPEN_LEASES)?.iter())
+        let open_count = self
+            .tables
+            .list_all_rows(OPEN_LEASES)?
+            .iter()
             .filter(|(_, open)| open.lease.gateway.hospital == hospital)
             .count();
         ensure_valid!(
@@ -38,17 +43,23 @@ impl Batch<'_> {
             "hospital {hospital} already has {open_count} open leases"
         );
         let number = LeaseNumber(self.get_index().0);
-        (self.tables).insert(LEASE_NUMBERS, &Key::from_bytes(&lease.id.0), &number)?;
-        (self.tables).insert(LEASES, &Key::from_integer(number.0), &lease)?;
+        self.tables
+            .insert(LEASE_NUMBERS, &Key::from_bytes(&lease.id.0), &number)?;
+        self.tables
+            .insert(LEASES, &Key::from_integer(number.0), &lease)?;
         Ok(number)
     }
 
     pub(super) fn close_lease(&mut self, gateway: GatewayId, id: LeaseId) -> RequestResult<()> {
         if let Some(number) = self.find_expired_lease(gateway, id)? {
-            return Ok((self.tables).remove(MARKERS, &Key::for_expired_lease_marker(number))?);
+            return Ok(self
+                .tables
+                .remove(MARKERS, &Key::for_expired_lease_marker(number))?);
         }
         match extract_outcome(self.require_open_lease(gateway, id))? {
-            Ok(number) => Ok((self.tables).remove(OPEN_LEASES, &Key::from_integer(number.0))?),
+            Ok(number) => Ok(self
+                .tables
+                .remove(OPEN_LEASES, &Key::from_integer(number.0))?),
             Err(Refusal::LeaseClosed) => Ok(()),
             Err(refusal) => Err(refusal.into()),
         }
@@ -78,7 +89,11 @@ impl Batch<'_> {
                 counter,
                 group,
             };
-            if (self.tables.get(SEGMENTS, &Key::for_segment(segment))?).is_none() {
+            if self
+                .tables
+                .get(SEGMENTS, &Key::for_segment(segment))?
+                .is_none()
+            {
                 self.add_dead_segment(segment)?;
             }
         }
@@ -118,7 +133,8 @@ impl Batch<'_> {
             marker_number: None,
             date_before_tags: None,
         };
-        (self.tables).insert(MARKERS, &Key::for_expired_lease_marker(number), &marker)
+        self.tables
+            .insert(MARKERS, &Key::for_expired_lease_marker(number), &marker)
     }
 
     /// Returns the number of an expired lease of `gateway` whose segments are retained.
@@ -130,8 +146,12 @@ impl Batch<'_> {
         let Some(number) = self.tables.find_lease_number(id)? else {
             return Ok(None);
         };
-        let marker = (self.tables).get(MARKERS, &Key::for_expired_lease_marker(number))?;
-        let lease = (self.tables).get_required(LEASES, &Key::from_integer(number.0))?;
+        let marker = self
+            .tables
+            .get(MARKERS, &Key::for_expired_lease_marker(number))?;
+        let lease = self
+            .tables
+            .get_required(LEASES, &Key::from_integer(number.0))?;
         let is_current = number.0 >= self.state.header.incarnation_started_at.0;
         Ok((marker.is_some() && is_current && lease.gateway == gateway).then_some(number))
     }

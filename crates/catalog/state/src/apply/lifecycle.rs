@@ -1,6 +1,6 @@
 //! `Expire`: checks each condition of a gateway's decision again, and deletes as a client would.
 
-use super::{Batch, Request};
+use super::{ApplyTransaction, Request};
 use crate::error::{RequestResult, StateResult, extract_outcome};
 use crate::keys::Key;
 use crate::records::BucketRecord;
@@ -14,7 +14,7 @@ use coravel_types::{CommitIndex, UploadId};
 /// Bounds the search for a key's newest noncurrent versions among its delete markers.
 const MAX_SCANNED_VERSION_COUNT: usize = 1000;
 
-impl Batch<'_> {
+impl ApplyTransaction {
     pub(super) fn expire_entries(
         &mut self,
         request: &Request,

@@ -3,7 +3,7 @@
 //! A retention holds until its date has passed on the date clock, and its duration on the catalog's
 //! time, which never advances faster than real time. So no step of the wall clocks ends it early (I15).
 
-use super::{Batch, Request};
+use super::{ApplyTransaction, Request};
 use crate::error::RequestResult;
 use crate::keys::Key;
 use crate::records::{BucketRecord, ObjectRecord, RetentionRecord};
@@ -20,7 +20,7 @@ impl BucketRecord {
     }
 }
 
-impl Batch<'_> {
+impl ApplyTransaction {
     pub(super) fn change_bucket(
         &mut self,
         request: &Request,
@@ -125,7 +125,10 @@ impl Batch<'_> {
         record: &ObjectRecord,
         bypasses_governance: bool,
     ) -> bool {
+        let history = &self.state.lock_history;
         record.get_fields().legal_hold == Some(true)
+            || (!record.is_delete_marker()
+                && history.may_have_lost_lock(request.hospital, record.named_at))
             || self
                 .find_binding_retention(request, record, bypasses_governance)
                 .is_some()

@@ -2,13 +2,13 @@
 //!
 //! These checks decide what every replica stores, so they hold invariants only, and no policy.
 
-use super::Batch;
+use super::ApplyTransaction;
 use crate::error::{RequestResult, ensure_valid};
 use crate::log_command::MapChange;
 use coravel_protocol::command::Refusal;
 use coravel_types::{ClusterMap, CommitIndex, FeatureLevel, GroupId, Identity, Slot};
 
-impl Batch<'_> {
+impl ApplyTransaction {
     pub(super) fn change_map(&mut self, change: &MapChange) -> RequestResult<()> {
         self.apply_map_change(change, |base, map, position| {
             check_sources(base, map, position, change.allow_shared_hosts)
@@ -85,12 +85,15 @@ fn check_membership(base: &ClusterMap, map: &ClusterMap) -> Result<(), Refusal> 
         "the map change removes a node"
     );
     ensure_valid!(
-        (base.membership.revocations).is_subset(&map.membership.revocations),
+        base.membership
+            .revocations
+            .is_subset(&map.membership.revocations),
         "the map change removes a revocation"
     );
     for &id in base.membership.operators.keys() {
         ensure_valid!(
-            (base.get_grant(id)).is_none_or(|grant| map.get_grant(id) == Some(grant)),
+            base.get_grant(id)
+                .is_none_or(|grant| map.get_grant(id) == Some(grant)),
             "the map change alters the slot grant of operator {id}"
         );
     }

@@ -16,6 +16,7 @@ mod key_periods;
 mod leases;
 mod lifecycle;
 mod locks;
+mod lost_locks;
 mod map_change;
 mod names;
 mod objects;
@@ -31,7 +32,7 @@ mod usage;
 mod version_dates;
 mod versions;
 
-pub(crate) use key_periods::KEY_PERIOD_RETENTION;
+pub use key_periods::KEY_PERIOD_RETENTION;
 pub use version_dates::MAX_CLOCK_SKEW_MS;
 
 use crate::error::{RequestResult, StateResult, extract_outcome};
@@ -39,12 +40,13 @@ use crate::format1::cluster::{find_replay_time, replay_command};
 use crate::format1::{Format1Command, Upgrade};
 use crate::keys::Key;
 use crate::log_command::{InternalCommand, LogCommand};
-use crate::machine::{CachedState, HEADER_ROW, TIME_ROW};
+use crate::meta_rows::{HEADER_ROW, TIME_ROW};
 use crate::records::{LeaseNumber, MutationRecord};
 use crate::row_ranges::RowChange;
 use crate::state_hash::StateHash;
 use crate::tables::{FINDINGS, GROUP_SUMMARIES, WriteTables};
 use crate::validation::{build_denial, check_not_revoked, require_gateway};
+use crate::view::CachedState;
 use coravel_protocol::catalog::CommandOutcome;
 use coravel_protocol::command::{Command, Mutation, MutationSignature, Operation};
 use coravel_types::{CommitIndex, FeatureLevel, GatewayId, GroupId, HospitalId, Identity, LeaseId};
@@ -53,8 +55,8 @@ use order::RequestOrder;
 use rules::ApplyRules;
 use std::collections::BTreeSet;
 
-pub(crate) struct Batch<'a> {
-    tables: WriteTables<'a>,
+pub(crate) struct ApplyTransaction {
+    tables: WriteTables,
     state: CachedState,
     /// Groups whose summaries `finish_command` must write.
     changed_groups: BTreeSet<GroupId>,
@@ -81,8 +83,8 @@ struct Request {
     proposed_unix_ms: u64,
 }
 
-impl<'a> Batch<'a> {
-    pub fn new(tables: WriteTables<'a>, state: CachedState) -> Self {
+impl ApplyTransaction {
+    pub fn new(tables: WriteTables, state: CachedState) -> Self {
         Self {
             tables,
             state,
@@ -159,7 +161,7 @@ impl<'a> Batch<'a> {
         self.tables.hashes.changes.as_mut().map(std::mem::take)
     }
 
-    pub fn finish_batch(self) -> (WriteTables<'a>, CachedState) {
+    pub fn finish_batch(self) -> (WriteTables, CachedState) {
         (self.tables, self.state)
     }
 
@@ -188,6 +190,9 @@ impl<'a> Batch<'a> {
             Command::Erasure(command) => self.apply_erasure_command(caller, command),
             Command::AddNameKeyCopies { bucket, name_key } => {
                 self.add_name_key_copies(require_gateway(caller)?.hospital, bucket, name_key)
+            }
+            Command::ConfirmLocks { lost_at } => {
+                self.confirm_locks(require_gateway(caller)?.hospital, *lost_at)
             }
             Command::AcceptLoss(incarnation) => self.accept_loss(*incarnation),
             Command::ReportHealth(health) => self.report_health(caller, health),
@@ -227,6 +232,9 @@ impl<'a> Batch<'a> {
                 .unwrap_or(self.unix_ms),
         };
         let outcome = self.apply_checked_operation(&request, mutation)?;
+        if mutation.operation.may_add_lock() {
+            self.advance_lock_digest(gateway.hospital)?;
+        }
         if request.get_ticket_time().is_none() {
             return Ok(MutationRecord::default());
         }
@@ -370,6 +378,7 @@ impl<'a> Batch<'a> {
                 self.continue_erasures(*through_unix_ms)
             }
             InternalCommand::ChangeMap(change) => self.change_map(change),
+            InternalCommand::AdoptLockDigests(digests) => self.adopt_lock_digests(**digests),
             InternalCommand::AdoptMap(change) => self.adopt_map(change),
             InternalCommand::RecordEvents(events) => self.record_events(events),
             InternalCommand::ApplyWithEvent { command, event } => {
@@ -401,10 +410,12 @@ impl<'a> Batch<'a> {
             }
             InternalCommand::UpdateFindings { added, removed } => {
                 for &(node, segment) in added {
-                    (self.tables).insert(FINDINGS, &Key::for_finding(node, segment), &())?;
+                    self.tables
+                        .insert(FINDINGS, &Key::for_finding(node, segment), &())?;
                 }
                 for &(node, segment) in removed {
-                    (self.tables).remove(FINDINGS, &Key::for_finding(node, segment))?;
+                    self.tables
+                        .remove(FINDINGS, &Key::for_finding(node, segment))?;
                 }
                 Ok(())
             }

@@ -1,6 +1,6 @@
 //! Sealed buckets: their name keys, and the feed from which gateways keep their indexes.
 
-use super::{Batch, Request};
+use super::{ApplyTransaction, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
 use crate::records::{BucketRecord, FeedRecord, MutationRecord, WriteOrder};
@@ -10,7 +10,7 @@ use coravel_protocol::names::{MAX_NAME_KEY_COPY_COUNT, SealedNameKey, SealedName
 use coravel_protocol::versions::BucketChange;
 use coravel_types::{HospitalId, NameKeyId};
 
-impl Batch<'_> {
+impl ApplyTransaction {
     pub(super) fn create_sealed_bucket(
         &mut self,
         request: &Request,

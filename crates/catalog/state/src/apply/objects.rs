@@ -1,7 +1,7 @@
 //! Writes and deletions of objects, and changes of their tags.
 
 use super::signed_dates::{KeyDates, StoredDates};
-use super::{Batch, Request};
+use super::{ApplyTransaction, Request};
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::records::{
@@ -58,7 +58,7 @@ impl KeyChange<'_> {
     }
 }
 
-impl Batch<'_> {
+impl ApplyTransaction {
     pub(super) fn put_object(
         &mut self,
         request: &Request,
@@ -185,7 +185,9 @@ impl Batch<'_> {
             record.sealed_tags = sealed_tags.clone();
             record.order.signature = dates.last;
             if let Some(previous) = dates.previous
-                && (record.date_before_tags).is_none_or(|date| date.signer != previous.signer)
+                && record
+                    .date_before_tags
+                    .is_none_or(|date| date.signer != previous.signer)
             {
                 record.date_before_tags = Some(previous);
             }
@@ -217,7 +219,9 @@ impl Batch<'_> {
         let keeps_tags = matches!(precondition, Precondition::Unmodified { .. });
         let stored = StoredDates {
             last: last_order.and_then(|last| last.signature),
-            before_tags: current.as_ref().and_then(|it| it.date_before_tags),
+            before_tags: current
+                .as_ref()
+                .and_then(|current| current.date_before_tags),
         };
         let build_key = |signer| Key::for_date_marker(bucket.get_marker_number(), key, signer);
         let dates = self.check_signature_date(request, build_key, stored, keeps_tags)?;

@@ -5,7 +5,7 @@
 //! it discards has a stamp below its fence, and is refused otherwise.
 
 use super::index_order::IndexOrder;
-use super::{Batch, Request};
+use super::{ApplyTransaction, Request};
 use crate::error::ensure_valid;
 use coravel_protocol::command::{Mutation, MutationOrder, Refusal};
 use coravel_protocol::ticket::{TicketOrder, TicketTime};
@@ -105,7 +105,7 @@ pub(super) fn compute_row_stamp(
     CommitIndex(ticket.map_or(commit_index.0.saturating_sub(1), |time| time.0))
 }
 
-impl Batch<'_> {
+impl ApplyTransaction {
     /// An order in the future would refuse or overtake every write of its key until then.
     pub(super) fn build_order(&self, mutation: &Mutation) -> Result<RequestOrder, Refusal> {
         let (order, start) = match mutation.order {

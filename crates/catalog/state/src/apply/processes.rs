@@ -3,20 +3,20 @@
 //! One log orders both, so a process that is rolled back either delays a finalization or learns
 //! that it is too old.
 
-use super::Batch;
+use super::ApplyTransaction;
 use crate::error::{RequestResult, StateError, ensure_valid};
 use crate::query::processes::{build_party_key, build_process_key};
 use crate::tables::PROCESSES;
 use coravel_protocol::command::Refusal;
 use coravel_protocol::process::{ProcessHealth, ProcessRecord};
 use coravel_protocol::ticket::{TicketTime, uses_tickets};
-use coravel_types::{FeatureLevel, FeatureRange, Identity, Software};
+use coravel_types::{FeatureLevel, FeatureRange, Identity, SoftwareVersion};
 use std::collections::BTreeMap;
 
 /// Changing it needs a feature level.
 const MAX_PROCESSES_PER_PARTY: usize = 4096;
 
-impl Batch<'_> {
+impl ApplyTransaction {
     /// A replica that does not support `level` stops, because the others may apply the command.
     pub(super) fn require_feature_level(&self, level: FeatureLevel) -> RequestResult<()> {
         let range = FeatureRange::READABLE;
@@ -32,7 +32,7 @@ impl Batch<'_> {
     pub(super) fn register_software(
         &mut self,
         identity: Identity,
-        software: &Software,
+        software: &SoftwareVersion,
     ) -> RequestResult<()> {
         let level = self.state.map.membership.feature_level;
         ensure_valid!(
@@ -75,7 +75,9 @@ impl Batch<'_> {
     /// command does not report success.
     pub(super) fn finalize_upgrade(&mut self, min_level: FeatureLevel) -> RequestResult<()> {
         let processes = self.tables.list_processes(&self.state.map)?;
-        let level = (processes.values().flatten())
+        let level = processes
+            .values()
+            .flatten()
             .filter(|record| matches!(record.identity, Identity::Catalog(_)))
             .map(|record| record.software.feature_levels.max)
             .fold(min_level, FeatureLevel::max);
@@ -85,7 +87,9 @@ impl Batch<'_> {
         let mut blockers = BTreeMap::<_, Vec<_>>::new();
         for (identity, record) in processes {
             let software = record.map(|record| record.software);
-            if !(software.as_ref()).is_some_and(|it| it.feature_levels.contains_level(level)) {
+            if !(software.as_ref())
+                .is_some_and(|software| software.feature_levels.contains_level(level))
+            {
                 let names = blockers.entry(software).or_default();
                 names.push(identity.to_string());
             }
@@ -94,7 +98,8 @@ impl Batch<'_> {
             return self.raise_feature_level(level);
         }
         let lines = blockers.into_iter().map(|(software, names)| {
-            let software = software.map_or("an unknown release".into(), |it| it.to_string());
+            let software =
+                software.map_or("an unknown release".into(), |software| software.to_string());
             format!("{software}: {}", names.join(", "))
         });
         let processes = lines.collect();
@@ -103,13 +108,16 @@ impl Batch<'_> {
 
     pub(super) fn raise_feature_level(&mut self, level: FeatureLevel) -> RequestResult<()> {
         let level = level.max(self.state.map.membership.feature_level);
-        (FeatureRange::READABLE.check_level(level)).map_err(StateError::from)?;
+        FeatureRange::READABLE
+            .check_level(level)
+            .map_err(StateError::from)?;
         if uses_tickets(level) {
             let now = TicketTime::from_unix_ms(self.unix_ms);
             self.state.header.first_ticket.get_or_insert(now);
         }
         let had_key_periods = self.get_rules().records_key_periods;
         let had_removals = self.get_rules().records_removals;
+        let had_lock_digests = self.get_rules().records_lock_digests;
         self.update_map(|map| {
             map.membership.feature_level = level;
             Ok(())
@@ -119,6 +127,9 @@ impl Batch<'_> {
         }
         if !had_removals {
             self.start_recording_removals()?;
+        }
+        if !had_lock_digests {
+            self.start_recording_lock_digests()?;
         }
         if level >= FeatureLevel::VERSIONS_AND_NODE_MAPS {
             self.continue_usage_scan()?;

@@ -1,12 +1,10 @@
 //! Records which segments each key has lost, so that an erasure finds those of earlier deletions.
 
-use super::Batch;
+use super::ApplyTransaction;
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::records::{BucketNumber, BucketRecord, RemovalRecord, SegmentKey, SegmentRecord};
-use crate::tables::{
-    KEY_PERIODS, LEASES, META, REMOVAL_QUEUE, REMOVALS, RawTable, SEGMENTS, Table, Tables,
-};
+use crate::tables::{KEY_PERIODS, LEASES, META, REMOVAL_QUEUE, REMOVALS, SEGMENTS, Table, Tables};
 use coravel_protocol::erasure::ERASURE_LEVEL;
 use coravel_types::HospitalId;
 
@@ -15,7 +13,7 @@ const UNLISTED_ROW: (Table<u64>, u8) = (META.with_value_type(), 30);
 /// Bounds the work for one row. A change needs a new feature level.
 const MAX_ROW_SEGMENT_COUNT: usize = 512;
 
-impl<T: RawTable> Tables<T> {
+impl Tables {
     pub fn find_last_unlisted_time(&self) -> StateResult<Option<u64>> {
         self.get(UNLISTED_ROW.0, &Key::from_integer(UNLISTED_ROW.1))
     }
@@ -30,7 +28,7 @@ impl<T: RawTable> Tables<T> {
     }
 }
 
-impl Batch<'_> {
+impl ApplyTransaction {
     /// Call it for every committed segment that leaves its object or upload.
     pub(super) fn record_removal(
         &mut self,

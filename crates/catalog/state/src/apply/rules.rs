@@ -2,6 +2,7 @@
 //!
 //! An archive is a snapshot and a log, so every level's rules are kept for replay.
 
+use coravel_protocol::lock_digests::LOCK_DIGEST_LEVEL;
 use coravel_protocol::ticket::uses_tickets;
 use coravel_types::FeatureLevel;
 
@@ -53,6 +54,9 @@ pub(super) struct ApplyRules {
     pub records_removals: bool,
     /// Each signer's latest date for the keys of a bucket is stored, for a successor of another form.
     pub stores_inheritable_dates: bool,
+
+    /// A mutation that may add a lock changes its hospital's digest in `LockHistory`.
+    pub records_lock_digests: bool,
 }
 
 impl ApplyRules {
@@ -92,6 +96,8 @@ impl ApplyRules {
             records_key_periods: level >= FeatureLevel::LIFECYCLE_AND_ERASURE,
             records_removals: level >= FeatureLevel::LIFECYCLE_AND_ERASURE,
             stores_inheritable_dates: level >= FeatureLevel::LIFECYCLE_AND_ERASURE,
+
+            records_lock_digests: level >= LOCK_DIGEST_LEVEL,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::cleanup::PART_SUFFIX;
 use super::usage::compute_charge;
-use super::{Batch, Request};
+use super::{ApplyTransaction, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::group_summary::GroupSummary;
 use crate::keys::Key;
@@ -30,7 +30,7 @@ pub(super) struct NewSegment {
     acknowledged_slots: SlotSet,
 }
 
-impl Batch<'_> {
+impl ApplyTransaction {
     /// Checks the write quorum of every segment, and that those from `first_new_index` are new and fit
     /// the quota.
     pub(super) fn check_segments(
@@ -156,7 +156,8 @@ impl Batch<'_> {
                 name_distance: committed_at.0 - named_at.0,
                 acknowledged_slots: new.acknowledged_slots,
             });
-            (self.tables).insert(SEGMENTS, &Key::for_segment(new.key), &record)?;
+            self.tables
+                .insert(SEGMENTS, &Key::for_segment(new.key), &record)?;
             self.add_index_entry(new.key, IndexRecord::Live)?;
             self.count_added_segment(new.key, descriptor.geometry);
             let summary = self.edit_summary(new.key.group);
@@ -169,7 +170,9 @@ impl Batch<'_> {
     }
 
     pub(super) fn supersede_segments(&mut self, segments: &[SegmentKey]) -> StateResult<()> {
-        (segments.iter()).try_for_each(|&segment| self.start_grace_period(segment, &[]))
+        segments
+            .iter()
+            .try_for_each(|&segment| self.start_grace_period(segment, &[]))
     }
 
     /// `name_key` starts with the key in `NAMES` of the object or upload that had the segments.
@@ -220,9 +223,10 @@ impl Batch<'_> {
             &[]
         };
         for &segment in &unnamed.segments {
-            match unnamed.is_kept {
-                true => self.make_segment_unknown(segment)?,
-                false => self.start_grace_period(segment, suffix)?,
+            if unnamed.is_kept {
+                self.make_segment_unknown(segment)?
+            } else {
+                self.start_grace_period(segment, suffix)?
             }
         }
         Ok(())
@@ -235,7 +239,8 @@ impl Batch<'_> {
         let key = Key::for_segment(segment);
         self.tables.insert(SEGMENTS, &key, &record)?;
         let queue_key = Key::from_integer(self.unix_ms).add_bytes(key.as_bytes());
-        (self.tables).insert(GRACE_QUEUE, &queue_key.add_bytes(suffix), &())
+        self.tables
+            .insert(GRACE_QUEUE, &queue_key.add_bytes(suffix), &())
     }
 
     /// Supersedes the segments of a part. One from before a restore or a reported rollback may belong
@@ -290,7 +295,8 @@ impl Batch<'_> {
     ) -> StateResult<()> {
         let index = self.get_index();
         self.edit_summary(segment.group).last_entry_at = index;
-        (self.tables).insert(GROUP_INDEX, &Key::for_index_entry(index, segment), &record)
+        self.tables
+            .insert(GROUP_INDEX, &Key::for_index_entry(index, segment), &record)
     }
 
     fn edit_summary(&mut self, group: GroupId) -> &mut GroupSummary {

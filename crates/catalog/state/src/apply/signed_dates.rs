@@ -1,7 +1,7 @@
 //! Orders the requests of one client by the dates that it signed. They reveal a request that waited
 //! where no gateway could observe it, as in a proxy's queue.
 
-use super::{Batch, Request};
+use super::{ApplyTransaction, Request};
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::records::{MarkerRecord, WriteOrder};
@@ -44,7 +44,7 @@ impl Request {
     }
 }
 
-impl Batch<'_> {
+impl ApplyTransaction {
     /// Returns the date that an upload, a part, a bucket or a setting stores for `request`.
     pub(super) fn get_storable_date(&self, request: &Request) -> Option<SignatureDate> {
         let signature = request.signature?;
@@ -73,21 +73,26 @@ impl Batch<'_> {
         let (previous, before_tags) = match stored.last {
             Some(last) if last.signer != date.signer => {
                 let marker = self.tables.get(MARKERS, &build_key(date.signer))?;
-                marker.map_or((None, None), |it| (it.order.signature, it.date_before_tags))
+                marker.map_or((None, None), |marker| {
+                    (marker.order.signature, marker.date_before_tags)
+                })
             }
             last => (last, stored.before_tags),
         };
         let previous = previous
-            .filter(|it| it.unix_s <= signature.max_unix_s)
+            .filter(|signed_date| signed_date.unix_s <= signature.max_unix_s)
             .unwrap_or(SignatureDate { unix_s: 0, ..date });
         let before_tags = before_tags
-            .filter(|it| it.signer == date.signer && it.unix_s <= previous.unix_s)
+            .filter(|signed_date| {
+                signed_date.signer == date.signer && signed_date.unix_s <= previous.unix_s
+            })
             .unwrap_or(previous);
         request.check_follows_date(Some(if keeps_tags { before_tags } else { previous }))?;
         date.unix_s = date.unix_s.max(previous.unix_s);
         let min_unix_s = signature.date.unix_s.saturating_sub(MAX_DATE_DIFFERENCE_S);
-        let replaced =
-            (stored.last).filter(|last| last.signer != date.signer && last.unix_s >= min_unix_s);
+        let replaced = stored
+            .last
+            .filter(|last| last.signer != date.signer && last.unix_s >= min_unix_s);
         let replaced = replaced.map(|replaced| {
             let marker = MarkerRecord {
                 date_before_tags: stored

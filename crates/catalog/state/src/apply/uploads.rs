@@ -2,7 +2,7 @@
 
 use super::objects::ObjectWrite;
 use super::signed_dates::{KeyDates, StoredDates};
-use super::{Batch, Request};
+use super::{ApplyTransaction, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
 use crate::records::{
@@ -19,7 +19,7 @@ use coravel_types::{HospitalId, UploadId, VersionId};
 /// every chunk index, because a deletion of the object queues its chunks under the same name.
 const OMITTED_PARTS_INDEX: u32 = u32::MAX;
 
-impl Batch<'_> {
+impl ApplyTransaction {
     pub(super) fn create_upload(
         &mut self,
         request: &Request,
@@ -43,7 +43,8 @@ impl Batch<'_> {
         };
         self.add_name(request, bucket, &name.key)?;
         let queue_key = build_queue_key(&key, &upload);
-        (self.tables).insert(UPLOAD_QUEUE, &queue_key, &request.hospital)?;
+        self.tables
+            .insert(UPLOAD_QUEUE, &queue_key, &request.hospital)?;
         Ok(self.tables.insert(UPLOADS, &key, &upload)?)
     }
 
@@ -131,7 +132,8 @@ impl Batch<'_> {
         change.check_modified_time(request, write.object)?;
 
         for &(part_number, _) in parts {
-            (self.tables).remove(PARTS, &Key::for_part(upload.created_at, part_number))?;
+            self.tables
+                .remove(PARTS, &Key::for_part(upload.created_at, part_number))?;
         }
         let unused_segments = self.remove_upload(&upload_key, &upload)?;
         if self.get_rules().queues_omitted_parts {
@@ -160,7 +162,8 @@ impl Batch<'_> {
     ) -> RequestResult<Vec<SegmentKey>> {
         let mut segments = Vec::new();
         for &(part_number, version) in parts {
-            let part = (self.tables)
+            let part = self
+                .tables
                 .get(PARTS, &Key::for_part(upload.created_at, part_number))?
                 .filter(|part| part.summary.version == version)
                 .ok_or(Refusal::InvalidPart { part_number })?;
@@ -235,7 +238,9 @@ impl Batch<'_> {
             let is_kept = self.may_have_lost_completion(run[0].lease)?;
             lists[usize::from(is_kept)].segments.extend(run);
         }
-        (lists.iter()).try_for_each(|list| self.supersede_or_queue_segments(prefix, list))
+        lists
+            .iter()
+            .try_for_each(|list| self.supersede_or_queue_segments(prefix, list))
     }
 
     /// Removes the upload and the parts that it still has, and returns their segments.
@@ -245,7 +250,8 @@ impl Batch<'_> {
             segments.extend(part.segments);
             self.tables.remove(PARTS, &part_key)?;
         }
-        (self.tables).remove(UPLOAD_QUEUE, &build_queue_key(key, upload))?;
+        self.tables
+            .remove(UPLOAD_QUEUE, &build_queue_key(key, upload))?;
         self.tables.remove(UPLOADS, key)?;
         self.record_part_removal(key, &segments)?;
         Ok(segments)

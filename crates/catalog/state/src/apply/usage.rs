@@ -3,13 +3,13 @@
 //! From feature level 8, a scan counts the existing segments in the order of their keys. A segment's
 //! changes are counted once the scan has passed its key.
 
-use super::Batch;
+use super::ApplyTransaction;
 use super::segments::SHORTEST_SLOT;
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
-use crate::machine::View;
 use crate::records::{LeaseNumber, SegmentKey, SegmentRecord, UsageScan};
-use crate::tables::{LEASES, RawTable, SEGMENTS, Tables, USAGE};
+use crate::tables::{LEASES, SEGMENTS, Tables, USAGE};
+use crate::view::View;
 use coravel_protocol::usage::HospitalUsage;
 use coravel_types::{FeatureLevel, Geometry, HospitalId};
 use std::collections::BTreeMap;
@@ -33,7 +33,7 @@ pub(super) fn compute_charge(geometry: Geometry) -> u64 {
     DATA_PROJECTION_COUNT * geometry.get_projection_size(SHORTEST_SLOT) as u64
 }
 
-impl<T: RawTable> Tables<T> {
+impl Tables {
     pub fn get_usage(&self, hospital: HospitalId) -> StateResult<HospitalUsage> {
         let usage = self.get(USAGE, &Key::from_integer(hospital.0))?;
         Ok(usage.unwrap_or(HospitalUsage::new(hospital)))
@@ -41,13 +41,13 @@ impl<T: RawTable> Tables<T> {
 }
 
 impl View {
-    pub(crate) fn is_counting_usage(&self) -> bool {
+    pub fn is_counting_usage(&self) -> bool {
         self.state.map.membership.feature_level >= FeatureLevel::VERSIONS_AND_NODE_MAPS
             && !matches!(self.state.header.usage_scan, Some(UsageScan::Complete))
     }
 }
 
-impl Batch<'_> {
+impl ApplyTransaction {
     pub(super) fn set_quota(
         &mut self,
         hospital: HospitalId,

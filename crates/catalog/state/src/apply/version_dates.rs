@@ -1,7 +1,7 @@
 //! Dates a version at its commit, and flags a date that does not identify it.
 
 use super::order::RequestOrder;
-use super::{Batch, Request};
+use super::{ApplyTransaction, Request};
 use crate::error::StateResult;
 use crate::records::{ObjectRecord, VersionTimes};
 use coravel_types::ManifestSummary;
@@ -32,7 +32,7 @@ impl Request {
     }
 }
 
-impl Batch<'_> {
+impl ApplyTransaction {
     /// Fills the fields of `record` that relate its date to that of the key's `last` version.
     pub(super) fn flag_version_date(
         &self,

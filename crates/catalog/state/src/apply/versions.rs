@@ -5,7 +5,7 @@
 //! of every version. So the fence of a new version proves that its position is unused.
 
 use super::objects::KeyChange;
-use super::{Batch, Request};
+use super::{ApplyTransaction, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
 use crate::records::{
@@ -112,7 +112,7 @@ impl ObjectRecord {
     }
 }
 
-impl Batch<'_> {
+impl ApplyTransaction {
     pub(super) fn apply_version_operation(
         &mut self,
         request: &Request,

@@ -7,11 +7,11 @@ use super::Upgrade;
 use super::commands::{AdminCommand, Command, InternalCommand, LogCommand};
 use super::placement::Placement;
 use crate::error::ensure_valid;
-use crate::machine::CachedState;
 use crate::map_store::find_held_slot;
-use crate::planner::membership::{enrol_operator, get_node_mut, revoke_identities, transfer_slot};
+use crate::membership::{enrol_operator, get_node_mut, revoke_identities, transfer_slot};
 use crate::records::Header;
 use crate::validation::check_not_revoked;
+use crate::view::CachedState;
 use coravel_protocol::command::Refusal;
 use coravel_types::{
     ClusterMap, Identity, NodeId, NodeRecord, NodeRegistration, NodeState, Revocation,
@@ -60,7 +60,9 @@ pub(crate) fn replay_command(
                 (Identity::Node(id), Command::RegisterNode(registration)) => {
                     replay.register_node(id, *registration.upgrade())?
                 }
-                (Identity::Admin, Command::Administer(command)) => replay.administer(command)?,
+                (Identity::Admin, Command::Administer(command)) => {
+                    replay.apply_admin_command(command)?
+                }
                 _ => {
                     return Err(crate::validation::build_denial(format!(
                         "{caller} has another role"
@@ -112,7 +114,7 @@ impl Replay<'_> {
         Ok(())
     }
 
-    fn administer(&mut self, command: AdminCommand) -> Outcome {
+    fn apply_admin_command(&mut self, command: AdminCommand) -> Outcome {
         let placement = self.get_placement();
         match command {
             AdminCommand::EnrolOperator {
@@ -200,10 +202,14 @@ impl Replay<'_> {
         get_node_mut(&mut self.map, id)?.state = NodeState::Draining;
         self.get_placement()
             .evacuate_nodes(&mut self.map, id.operator, &BTreeSet::new())?;
-        let live_bytes: u128 = (self.map.list_groups())
+        let live_bytes: u128 = self
+            .map
+            .list_groups()
             .map(|(group, _)| u128::from(self.state.groups.get(group).live_bytes))
             .sum();
-        let capacity_bytes: u128 = (self.map.list_operator_nodes(id.operator))
+        let capacity_bytes: u128 = self
+            .map
+            .list_operator_nodes(id.operator)
             .filter(|(_, node)| node.state == NodeState::In)
             .map(|(_, node)| u128::from(node.registration.capacity_bytes))
             .sum();

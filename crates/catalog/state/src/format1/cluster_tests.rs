@@ -2,7 +2,7 @@
 
 use super::Format1Command;
 use super::cluster_map::*;
-use super::commands::{AdminCommand, Command, InternalCommand, LogCommand, Release};
+use super::commands::{AdminCommand, Command, InternalCommand, LogCommand, OwnerRelease};
 use crate::{Durability, StateMachine};
 use coravel_types::{self as live, ClusterId, DiskIncarnation, NodeId, OperatorId, Slot};
 use std::collections::BTreeSet;
@@ -40,13 +40,18 @@ impl History {
         let state = &self.machine.get_view().state;
         let (header, map) = (&state.header, &state.map);
         self.map_change_count += usize::from(map.version.index == header.index);
-        let nodes = (map.nodes.iter()).map(|(id, node)| {
+        let nodes = map.nodes.iter().map(|(id, node)| {
             let registration = &node.registration;
             let capacity_bytes = registration.capacity_bytes;
             (id, node.state as u8, &registration.host, capacity_bytes)
         });
-        let operators = (map.membership.operators.iter())
-            .map(|(id, it)| (id, it.grant.as_ref().map(|grant| grant.slot), it.granted_at));
+        let operators = map.membership.operators.iter().map(|(id, operator)| {
+            (
+                id,
+                operator.grant.as_ref().map(|grant| grant.slot),
+                operator.granted_at,
+            )
+        });
         let fields = (
             outcomes.unwrap()[0].is_ok(),
             (header.allow_shared_hosts, header.rebuilding_operators),
@@ -54,7 +59,12 @@ impl History {
             map.membership.revocations.len(),
             Vec::from_iter(nodes),
             Vec::from_iter(operators),
-            Vec::from_iter(map.groups.iter().flatten().map(|it| (it.owner, it.epoch))),
+            Vec::from_iter(
+                map.groups
+                    .iter()
+                    .flatten()
+                    .map(|assignment| (assignment.owner, assignment.epoch)),
+            ),
             &map.previous_owners,
         );
         self.digest.update(&postcard::to_stdvec(&fields).unwrap());
@@ -92,10 +102,13 @@ impl History {
     fn release_owner(&mut self, owner: NodeId) {
         let map = self.machine.get_map();
         let releases = map.list_groups().filter_map(|(group, assignments)| {
-            Some(Release {
+            Some(OwnerRelease {
                 group,
                 owner,
-                epoch: assignments.iter().find(|it| it.owner == owner)?.epoch,
+                epoch: assignments
+                    .iter()
+                    .find(|assignment| assignment.owner == owner)?
+                    .epoch,
                 disk_incarnation: DiskIncarnation(1),
             })
         });
@@ -175,7 +188,7 @@ fn run_history(seed: u8) -> (String, usize) {
 }
 
 /// The answers come from the code of release 0.1, and never change. If a change of
-/// `planner::membership` fails this test, copy the previous code into this module.
+/// `membership` fails this test, copy the previous code into this module.
 #[test]
 fn cluster_commands_keep_their_effect() {
     let expected = [

@@ -15,7 +15,7 @@ define_frozen! {
         Internal { command: InternalCommand, unix_ms: u64 },
     }
 
-    struct Release => crate::Release {
+    struct OwnerRelease => crate::OwnerRelease {
         group: GroupId,
         owner: NodeId,
         epoch: CommitIndex,
@@ -177,7 +177,7 @@ pub(crate) enum InternalCommand {
         unavailable_nodes: BTreeSet<NodeId>,
     },
     MarkNodeIn(NodeId),
-    ReleasePreviousOwners(Vec<Release>),
+    ReleasePreviousOwners(Vec<OwnerRelease>),
     FinishRebuild {
         operator: OperatorId,
         granted_at: CommitIndex,

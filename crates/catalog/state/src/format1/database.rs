@@ -4,10 +4,11 @@ use super::VERSION;
 use super::rows::TABLE_COUNT;
 use crate::error::{StateError, StateResult};
 use crate::keys::Key;
-use crate::machine::VERSION_ROW;
+use crate::meta_rows::VERSION_ROW;
 use crate::snapshot::export_tables;
 use crate::state_file::is_plain_redb_file;
 use crate::tables::{TABLE_NAMES, get_definition};
+use crate::write_buffer::convert_stored_rows;
 use redb::{Database, ReadableDatabase, ReadableTable, TableError};
 use std::io::{self, BufReader, Read};
 use std::{fs, panic, path::Path, thread};
@@ -45,12 +46,16 @@ pub(crate) fn stream_snapshot<T>(
     import: impl FnOnce(&mut dyn Read) -> StateResult<T>,
 ) -> StateResult<T> {
     let transaction = database.begin_read()?;
-    let tables = (TABLE_NAMES[..TABLE_COUNT].iter())
+    let tables = TABLE_NAMES[..TABLE_COUNT]
+        .iter()
         .map(|name| transaction.open_table(get_definition(name)))
         .collect::<Result<Vec<_>, _>>()?;
+    let tables = tables
+        .iter()
+        .map(|table| Ok(convert_stored_rows(table.iter()?)));
     let (reader, writer) = io::pipe()?;
     thread::scope(|scope| {
-        let exporter = scope.spawn(|| export_tables(&tables, VERSION, writer, |_| Ok(())));
+        let exporter = scope.spawn(|| export_tables(tables, VERSION, writer, |_| Ok(())));
         let imported = import(&mut BufReader::new(reader));
         match exporter
             .join()

@@ -42,7 +42,10 @@ impl Placement {
             owner: owner.expect("assign_pending_groups assigns every group"),
             epoch: self.epoch,
         };
-        map.groups = (owners.iter().map(|group| group.map(build_assignment))).collect();
+        map.groups = owners
+            .iter()
+            .map(|group| group.map(build_assignment))
+            .collect();
         Ok(())
     }
 
@@ -84,7 +87,9 @@ impl Placement {
         slot: Slot,
         excluded: &BTreeSet<NodeId>,
     ) -> SlotPlanner {
-        let owners: Vec<GroupOwners> = (map.groups.iter())
+        let owners: Vec<GroupOwners> = map
+            .groups
+            .iter()
             .map(|group| group.map(|assignment| Some(assignment.owner)))
             .collect();
         let nodes = list_eligible_nodes(map, slot, excluded);
@@ -118,7 +123,9 @@ fn is_eligible(map: &ClusterMap, slot: Slot, node: NodeId) -> bool {
 }
 
 fn list_eligible_nodes(map: &ClusterMap, slot: Slot, excluded: &BTreeSet<NodeId>) -> Vec<NodeId> {
-    (map.nodes.keys().copied())
+    map.nodes
+        .keys()
+        .copied()
         .filter(|node| !excluded.contains(node) && is_eligible(map, slot, *node))
         .collect()
 }
@@ -264,14 +271,16 @@ impl SlotPlanner {
         self.recipients
             .range(..(source_load, 0))
             .find_map(|&(_, recipient)| {
-                let position =
-                    (groups.iter()).rposition(|&group| self.can_own_group(recipient, group))?;
+                let position = groups
+                    .iter()
+                    .rposition(|&group| self.can_own_group(recipient, group))?;
                 Some((recipient, position))
             })
     }
 
     fn list_owners(&self) -> impl Iterator<Item = (usize, NodeId)> {
-        (self.candidates.iter())
+        self.candidates
+            .iter()
             .flat_map(|candidate| candidate.groups.iter().map(|&group| (group, candidate.id)))
     }
 }

@@ -5,7 +5,7 @@ use super::cluster_map::MapDelta;
 use super::commands::{ManifestSummary, Refusal};
 use crate::error::{StateError, StateResult};
 use crate::keys::Key;
-use crate::machine::{FORMAT_VERSION, HEADER_ROW, RAFT_METADATA_ROW, TIME_ROW, VERSION_ROW};
+use crate::meta_rows::{FORMAT_VERSION, HEADER_ROW, RAFT_METADATA_ROW, TIME_ROW, VERSION_ROW};
 use crate::records as live;
 use crate::tables::*;
 use bytes::Bytes;

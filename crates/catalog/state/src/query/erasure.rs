@@ -3,16 +3,18 @@
 use super::lookup::LeaseCache;
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
-use crate::machine::View;
 use crate::records::LeaseNumber;
-use crate::tables::{BUCKETS, ERASURES, GRACE_QUEUE, OPEN_LEASES, REMOVALS, SUPERSEDE_QUEUE};
+use crate::tables::{
+    BUCKETS, ERASURE_SEGMENTS, ERASURES, GRACE_QUEUE, OPEN_LEASES, REMOVALS, SUPERSEDE_QUEUE,
+};
 use crate::validation::{check_feature_level, require_gateway, validate_bucket};
+use crate::view::View;
 use coravel_protocol::erasure::{
     ERASURE_LEVEL, ErasureRequest, Removal, RemovalCoverage, RemovalPage, SweepCause,
 };
 use coravel_protocol::names::SealedNameKey;
 use coravel_protocol::query::ListRemovals;
-use coravel_types::{HospitalId, Identity};
+use coravel_types::{FeatureLevel, HospitalId, Identity};
 
 /// A page ends after the row with which its rows have this many segments.
 const MAX_PAGE_SEGMENT_COUNT: usize = 4096;
@@ -28,6 +30,10 @@ impl View {
         let cursor = query.cursor.as_ref().map(|cursor| Key::from_bytes(cursor));
         let cursor = cursor.unwrap_or_default();
         let (mut page, mut segment_count) = (RemovalPage::default(), 0);
+        let history = &self.state.lock_history;
+        page.had_object_lock = history
+            .has_deleted_bucket(hospital, &query.bucket)
+            .then_some(true);
         let mut cache = LeaseCache::default();
         for (bucket_key, mut name_key) in self.list_bucket_prefixes(hospital, &query.bucket)? {
             let name_key_id = name_key.as_ref().map(|name_key| name_key.id);
@@ -96,10 +102,12 @@ impl View {
             // An earlier sweep would miss the segments whose grace periods have not ended.
             unlisted_through_unix_ms: unlisted_time.filter(|_| !has_unlisted_grace_periods),
         };
+        let hospital = require_gateway(caller).ok().map(|gateway| gateway.hospital);
+        let history = &self.state.lock_history;
         Ok(RemovalCoverage {
             has_unlisted_grace_periods,
-            has_rollback_leases: require_gateway(caller)
-                .is_ok_and(|gateway| hospitals.contains(&gateway.hospital)),
+            has_rollback_leases: hospital.is_some_and(|hospital| hospitals.contains(&hospital)),
+            locks_lost_at: hospital.and_then(|hospital| history.find_unconfirmed_loss(hospital)),
             sweep_cause: (cause != SweepCause::default()).then_some(cause),
         })
     }
@@ -129,6 +137,15 @@ impl View {
             _ => Key::from_integer(require_gateway(caller)?.hospital.0),
         };
         let rows = self.tables.list_rows(ERASURES, &prefix, usize::MAX)?;
-        Ok(rows.into_iter().map(|(_, record)| record.request).collect())
+        let reports_chunks =
+            self.state.map.membership.feature_level >= FeatureLevel::GUARDED_ERASURE;
+        let requests = rows.into_iter().map(|(key, record)| {
+            let chunks = self.tables.list_rows(ERASURE_SEGMENTS, &key, 1)?;
+            Ok(ErasureRequest {
+                has_chunks: reports_chunks.then_some(!chunks.is_empty()),
+                ..record.request
+            })
+        });
+        requests.collect()
     }
 }

@@ -3,10 +3,10 @@
 use super::lookup::LeaseCache;
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
-use crate::machine::View;
 use crate::records::IndexRecord;
 use crate::tables::GROUP_INDEX;
 use crate::validation::{MAX_GROUP_COUNT, check_range};
+use crate::view::View;
 use coravel_protocol::query::{GroupChanges, GroupPage, IndexCursor, IndexEntry, ListGroupChanges};
 use coravel_types::{CommitIndex, GroupId};
 
@@ -24,7 +24,9 @@ impl View {
         if query.incarnation != position.incarnation {
             return Ok(GroupChanges { position, pages });
         }
-        let changed_groups: Vec<_> = (query.cursors.iter())
+        let changed_groups: Vec<_> = query
+            .cursors
+            .iter()
             .filter(|(group, cursor)| {
                 self.state.groups.get(*group).last_entry_at > cursor.complete_through
             })

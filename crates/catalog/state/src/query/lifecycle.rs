@@ -2,13 +2,13 @@
 
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
-use crate::machine::View;
 use crate::records::Header;
-use crate::tables::{BUCKETS, FirstField, RawTable, SETTINGS, Tables};
+use crate::tables::{BUCKETS, FirstField, SETTINGS, Tables};
+use crate::view::View;
 use coravel_protocol::lifecycle::{LifecycleEntry, build_rules_setting_name};
 use coravel_types::{CommitIndex, HospitalId};
 
-impl<T: RawTable> Tables<T> {
+impl Tables {
     /// Returns `None` if `bucket` has no rules. A lost commit may have removed or narrowed a rule,
     /// or protected a version, so rules from before the last known loss are paused.
     pub(crate) fn find_lifecycle(

@@ -2,9 +2,9 @@
 
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
-use crate::machine::View;
 use crate::records::{BucketNumber, UploadRecord};
 use crate::tables::{FirstField, OBJECTS, PARTS, Row, Table, UPLOADS};
+use crate::view::View;
 use coravel_protocol::command::Refusal;
 use coravel_protocol::query::*;
 use coravel_types::{HospitalId, ManifestSegment, ManifestSummary, UploadId};
@@ -120,11 +120,11 @@ impl View {
             page_size += key.len() + record.get_sealed_size();
             match common_prefix {
                 Some(common_prefix) => page.common_prefixes.push(common_prefix),
-                None => page
-                    .entries
-                    .push((record.into_entry(key, &suffix)).ok_or_else(|| {
-                        table.build_corruption_error("a key suffix is malformed")
-                    })?),
+                None => page.entries.push(
+                    record
+                        .into_entry(key, &suffix)
+                        .ok_or_else(|| table.build_corruption_error("a key suffix is malformed"))?,
+                ),
             }
         }
         Ok(page)
@@ -137,7 +137,10 @@ impl View {
     ) -> RequestResult<PartPage> {
         let bucket = self.tables.require_bucket(hospital, &query.name.bucket)?;
         let upload_key = Key::for_upload(bucket.number, &query.name.key, query.upload);
-        let upload = (self.tables.get(UPLOADS, &upload_key)?).ok_or(Refusal::NoSuchUpload)?;
+        let upload = self
+            .tables
+            .get(UPLOADS, &upload_key)?
+            .ok_or(Refusal::NoSuchUpload)?;
         let start = Key::for_part(upload.created_at, query.after_part_number).to_prefix_end();
         let end = Key::from_integer(upload.created_at.0).to_prefix_end();
         let mut page = PartPage {

@@ -3,13 +3,13 @@
 use super::lookup::LeaseCache;
 use crate::error::{StateResult, extract_outcome};
 use crate::keys::Key;
-use crate::machine::View;
 use crate::records::ObjectRecord;
 use crate::tables::{PARTS, SUPERSEDE_QUEUE};
+use crate::view::View;
 use coravel_protocol::query::{IndexCursor, IndexEntry, LiveSegment};
 use coravel_types::{CommitIndex, GroupId, SegmentId};
 
-pub(crate) struct SegmentScan {
+pub struct SegmentScan {
     pub segments: Vec<LiveSegment>,
     /// Includes tombstones.
     pub row_count: usize,
@@ -19,7 +19,9 @@ pub(crate) struct SegmentScan {
 
 impl View {
     pub fn find_live_segment(&self, id: SegmentId) -> StateResult<Option<LiveSegment>> {
-        Ok((self.find_live_record(id)?).map(|record| record.to_live_segment(id)))
+        Ok(self
+            .find_live_record(id)?
+            .map(|record| record.to_live_segment(id)))
     }
 
     /// Reads up to `max_row_count` rows of the group's index. A cursor whose segment is unknown
@@ -57,7 +59,10 @@ impl View {
             Some(Parent::Upload(created_at)) => {
                 let prefix = Key::from_integer(created_at.0);
                 let parts = self.tables.list_rows(PARTS, &prefix, usize::MAX)?;
-                parts.into_iter().flat_map(|(_, it)| it.segments).collect()
+                parts
+                    .into_iter()
+                    .flat_map(|(_, part)| part.segments)
+                    .collect()
             }
         };
         let mut cache = LeaseCache::default();

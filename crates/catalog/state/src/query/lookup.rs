@@ -5,7 +5,7 @@ use crate::keys::Key;
 use crate::records::{
     BucketRecord, LeaseNumber, LeaseRecord, LiveRecord, MutationRecord, SegmentKey, SegmentRecord,
 };
-use crate::tables::{BUCKETS, LEASE_NUMBERS, LEASES, OUTCOMES, RawTable, SEGMENTS, Tables};
+use crate::tables::{BUCKETS, LEASE_NUMBERS, LEASES, OUTCOMES, SEGMENTS, Tables};
 use coravel_protocol::command::{Refusal, RequestId};
 use coravel_protocol::query::LiveSegment;
 use coravel_types::{
@@ -30,7 +30,7 @@ impl LiveRecord {
     }
 }
 
-impl<T: RawTable> Tables<T> {
+impl Tables {
     pub fn require_bucket(
         &self,
         hospital: HospitalId,

@@ -1,5 +1,6 @@
 //! Answers queries from one view.
 
+mod controller;
 mod erasure;
 mod group_index;
 mod lifecycle;
@@ -11,12 +12,14 @@ pub(crate) mod processes;
 mod segments;
 mod versions;
 
+pub use controller::TimeQueue;
+
 use crate::error::RequestResult;
 use crate::keys::Key;
-use crate::machine::View;
 use crate::records::{BucketRecord, ObjectRecord};
 use crate::tables::{BUCKETS, SETTINGS};
 use crate::validation::{check_not_revoked, require_gateway, require_node, validate_setting_name};
+use crate::view::View;
 use coravel_protocol::command::{Refusal, SettingName};
 use coravel_protocol::query::*;
 use coravel_types::{HospitalId, Identity, NameKeyId};
@@ -79,6 +82,10 @@ impl View {
             Query::GetSetting(query) => {
                 encode_response(query, self.get_setting(get_hospital()?, &query.name)?)
             }
+            Query::GetSettingDigest(query) => {
+                let setting = self.get_setting(get_hospital()?, &query.name)?;
+                encode_response(query, setting.as_ref().map(Setting::compute_digest))
+            }
             Query::SampleSegments(query) => {
                 encode_response(query, self.sample_segments(get_hospital()?, query)?)
             }
@@ -121,7 +128,9 @@ impl View {
     }
 
     fn list_buckets(&self, hospital: HospitalId) -> RequestResult<Vec<BucketEntry>> {
-        let rows = (self.tables).list_rows(BUCKETS, &Key::from_integer(hospital.0), usize::MAX)?;
+        let rows = self
+            .tables
+            .list_rows(BUCKETS, &Key::from_integer(hospital.0), usize::MAX)?;
         let entries = rows.into_iter().map(|(key, record)| {
             let bucket = BUCKETS.decode_key(&key, |key| key.read_name())?;
             Ok(build_bucket_entry(bucket, record))

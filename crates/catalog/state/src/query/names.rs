@@ -3,12 +3,11 @@
 use super::listing::{ListedRecord, MAX_PAGE_SIZE};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
-use crate::machine::View;
 use crate::records::{BucketNumber, BucketRecord};
 use crate::tables::{
-    BUCKETS, FEED, FirstField, IgnoredValue, NAME_KEYS, OBJECTS, RawTable, Table, Tables, UPLOADS,
-    VERSIONS,
+    BUCKETS, FEED, FirstField, IgnoredValue, NAME_KEYS, OBJECTS, Table, Tables, UPLOADS, VERSIONS,
 };
+use crate::view::View;
 use coravel_protocol::command::Refusal;
 use coravel_protocol::history::BranchPosition;
 use coravel_protocol::names::*;
@@ -42,7 +41,7 @@ fn build_key_end(bucket: BucketNumber, key: &str) -> Key {
         .add_bytes(&[1])
 }
 
-impl<T: RawTable> Tables<T> {
+impl Tables {
     /// Returns the bucket's record. Passes an absent bucket, which the request itself reports.
     pub fn check_key_form(
         &self,

@@ -2,8 +2,8 @@
 
 use crate::error::StateResult;
 use crate::keys::Key;
-use crate::machine::View;
-use crate::tables::{PROCESSES, RawTable, Tables};
+use crate::tables::{PROCESSES, Tables};
+use crate::view::View;
 use coravel_protocol::process::*;
 use coravel_protocol::scope::StatusScope;
 use coravel_types::{ClusterMap, GatewayId, Identity};
@@ -30,14 +30,16 @@ pub(crate) fn build_process_key(identity: Identity) -> Key {
     build_party_key(identity).add_integer(split_identity(identity)[2])
 }
 
-impl<T: RawTable> Tables<T> {
+impl Tables {
     /// Returns every gateway that has started and is not revoked, in the order of their hospitals.
     pub fn list_gateways(&self, map: &ClusterMap) -> StateResult<Vec<GatewayId>> {
         let rows = self.list_rows(PROCESSES, &Key::from_integer(GATEWAY_ROLE), usize::MAX)?;
-        let gateways = rows.into_iter().filter_map(|(_, it)| match it.identity {
-            Identity::Gateway(gateway) if !map.is_revoked(it.identity) => Some(gateway),
-            _ => None,
-        });
+        let gateways = rows
+            .into_iter()
+            .filter_map(|(_, record)| match record.identity {
+                Identity::Gateway(gateway) if !map.is_revoked(record.identity) => Some(gateway),
+                _ => None,
+            });
         Ok(gateways.collect())
     }
 
@@ -93,7 +95,9 @@ impl View {
             if !scope.includes_process(identity) {
                 continue;
             }
-            let (software, health) = record.map(|it| (it.software, it.health)).unzip();
+            let (software, health) = record
+                .map(|record| (record.software, record.health))
+                .unzip();
             let release = releases.entry(software).or_default();
             match identity {
                 Identity::Node(_) => release.node_count += 1,
@@ -112,9 +116,15 @@ impl View {
                 summary.add_problem(identity, description);
             }
         }
-        summary.releases = (releases.into_iter())
+        summary.releases = releases
+            .into_iter()
             .map(|(software, counts)| ReleaseStatus { software, ..counts })
             .collect();
+        // As text, release 0.10.0 precedes 0.6.0.
+        summary.releases.sort_by_key(|release| {
+            let software = release.software.as_ref();
+            software.map(|software| software.feature_levels.max)
+        });
         Ok(summary)
     }
 }

@@ -3,12 +3,12 @@
 use super::lookup::LeaseCache;
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
-use crate::machine::View;
 use crate::records::{LiveRecord, NameRecord, SegmentKey, SegmentRecord};
 use crate::tables::{
     BUCKETS, ERASED_SEGMENTS, MARKERS, NAMES, OPEN_LEASES, SEGMENTS, SUPERSEDE_QUEUE,
 };
 use crate::validation::{build_denial, check_range, require_gateway};
+use crate::view::View;
 use coravel_protocol::query::{LiveSegment, SampleSegments, Verdict};
 use coravel_protocol::status::AffectedObject;
 use coravel_types::{CommitIndex, HospitalId, Identity, SegmentId};
@@ -62,7 +62,7 @@ impl View {
         })
     }
 
-    pub fn find_live_record(&self, id: SegmentId) -> StateResult<Option<LiveRecord>> {
+    pub(crate) fn find_live_record(&self, id: SegmentId) -> StateResult<Option<LiveRecord>> {
         let Some(key) = self.tables.find_segment_key(id)? else {
             return Ok(None);
         };
@@ -96,9 +96,11 @@ impl View {
         let Some(name) = self.find_name(hospital, named_at)? else {
             return Ok(None);
         };
-        let buckets =
-            (self.tables).list_rows(BUCKETS, &Key::from_integer(hospital.0), usize::MAX)?;
-        let (bucket_key, bucket) = (buckets.iter())
+        let buckets = self
+            .tables
+            .list_rows(BUCKETS, &Key::from_integer(hospital.0), usize::MAX)?;
+        let (bucket_key, bucket) = buckets
+            .iter()
             .find(|(_, bucket)| bucket.number == name.bucket)
             .ok_or_else(|| NAMES.build_corruption_error("a name refers to an absent bucket"))?;
         Ok(Some(AffectedObject {
@@ -127,7 +129,7 @@ impl View {
         let mut cache = LeaseCache::default();
         // Some draws repeat a segment or meet an unfinished upload.
         for _ in 0..4 * max_count {
-            if let Some(key) = self.draw_segment(hospital, &mut draw_below)? {
+            if let Some(key) = self.sample_segment(hospital, &mut draw_below)? {
                 let id = self.tables.get_segment_id(key, &mut cache)?;
                 samples.insert(id, self.tables.get_live_record(key)?.to_live_segment(id));
             }
@@ -138,7 +140,7 @@ impl View {
         Ok(samples.into_values().collect())
     }
 
-    fn draw_segment(
+    fn sample_segment(
         &self,
         hospital: HospitalId,
         draw_below: &mut impl FnMut(u64) -> u64,

@@ -3,9 +3,9 @@
 use super::listing::ListedRecord;
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
-use crate::machine::View;
 use crate::records::{BucketNumber, BucketRecord, NameRecord, ObjectRecord};
-use crate::tables::{KEY_PERIODS, OBJECTS, RawTable, Tables, VERSION_POSITIONS, VERSIONS};
+use crate::tables::{KEY_PERIODS, OBJECTS, Tables, VERSION_POSITIONS, VERSIONS};
+use crate::view::View;
 use coravel_protocol::command::Refusal;
 use coravel_protocol::query::{ListKeyPeriods, ListPage, ListVersions};
 use coravel_protocol::ticket::TicketTime;
@@ -17,7 +17,7 @@ use itertools::Itertools;
 
 const MAX_SCANNED_PERIOD_COUNT: usize = 2000;
 
-impl<T: RawTable> Tables<T> {
+impl Tables {
     /// Returns the version or delete marker `selector`, or the latest one for `None`.
     pub fn find_version(
         &self,

@@ -201,7 +201,9 @@ impl<B: StorageBackend> StorageBackend for VerifiedBackend<B> {
                     if let BackendError::Io(error) = error
                         && Errno::from_io_error(error) == Some(Errno::IO)
                     {
-                        (self.integrity.faults).record_unreadable_page(get_page_offset(page_index));
+                        self.integrity
+                            .faults
+                            .record_unreadable_page(get_page_offset(page_index));
                     }
                 })
             })

@@ -1,8 +1,8 @@
 //! The state file on a simulated disk that corrupts data and loses power.
 
 use super::*;
-use crate::machine::{Durability, begin_transaction};
 use crate::tables::get_definition;
+use crate::transaction::{Durability, begin_transaction};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use redb::{ReadableDatabase, ReadableTable};

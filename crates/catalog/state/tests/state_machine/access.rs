@@ -93,7 +93,9 @@ fn hospitals_share_no_bucket_lease_or_segment() {
 #[test]
 fn revoked_identities_are_refused() {
     let mut harness = Harness::new();
-    (harness.apply_admin(AdminCommand::Revoke(Revocation::Hospital(GATEWAY.hospital)))).unwrap();
+    harness
+        .apply_admin(AdminCommand::Revoke(Revocation::Hospital(GATEWAY.hospital)))
+        .unwrap();
     assert_denied(harness.lookup_object("a"));
     assert_denied(harness.mutate_now(build_delete("a", Precondition::None)));
     let revoke_admin = AdminCommand::Revoke(Revocation::Identity(Identity::Admin));

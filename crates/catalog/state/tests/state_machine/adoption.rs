@@ -2,7 +2,8 @@
 
 use crate::fixture::*;
 use crate::harness::*;
-use coravel_catalog_state::{ClusterHealth, InternalCommand, Monitor, MonitorConfig, Release};
+use coravel_catalog_controller::{ClusterHealth, Monitor, MonitorConfig, plan_adoption};
+use coravel_catalog_state::{InternalCommand, OwnerRelease};
 use coravel_protocol::command::{AdminCommand, Command, Precondition, Refusal};
 use coravel_protocol::head::PlacementMap;
 use coravel_protocol::query::Verdict;
@@ -17,14 +18,18 @@ const LEVEL: FeatureLevel = FeatureLevel::TICKETS_AND_LEASES;
 const GROUPS: std::ops::Range<u16> = 0..12;
 
 fn raise_level(catalog: &Catalog) {
-    (catalog.apply_internal(InternalCommand::RaiseFeatureLevel(LEVEL))).unwrap();
+    catalog
+        .apply_internal(InternalCommand::RaiseFeatureLevel(LEVEL))
+        .unwrap();
 }
 
 /// Returns a catalog with one segment in each group, and those segments. It is below `LEVEL`.
 fn build_filled_catalog(nodes_per_operator: u32) -> (Harness, Vec<SegmentId>) {
     let mut harness = Harness::with_size(nodes_per_operator, GROUPS.end.into());
     let object = harness.build_object(&Vec::from_iter(GROUPS));
-    (harness.mutate_now(build_put("a", &object, Precondition::None))).unwrap();
+    harness
+        .mutate_now(build_put("a", &object, Precondition::None))
+        .unwrap();
     (harness, list_segments(&object.manifest).collect())
 }
 
@@ -37,7 +42,7 @@ fn get_placement(catalog: &Catalog) -> PlacementMap {
 
 fn adopt_placement(catalog: &Catalog, placement: &PlacementMap) -> Outcome {
     raise_level(catalog);
-    if let Some(command) = catalog.machine.plan_adoption(placement).unwrap()? {
+    if let Some(command) = plan_adoption(&catalog.machine, placement).unwrap()? {
         catalog.apply_internal(command).unwrap();
     }
     Ok(())
@@ -65,7 +70,10 @@ fn register_on_host(harness: &Harness, node: NodeId, host: &str) -> Outcome {
 
 fn list_stored_groups(map: &ClusterMap, node: NodeId) -> BTreeSet<u16> {
     let slot = map.get_grant(node.operator).unwrap().slot;
-    let is_source = |&group: &u16| map.list_sources(GroupId(group), slot).any(|it| it == node);
+    let is_source = |&group: &u16| {
+        map.list_sources(GroupId(group), slot)
+            .any(|source| source == node)
+    };
     GROUPS.filter(is_source).collect()
 }
 
@@ -79,7 +87,7 @@ fn release_previous_owners(harness: &Harness, mut is_released: impl FnMut() -> b
     let positions = map.previous_owners.keys().filter(|_| is_released());
     let releases = positions.map(|&(group, slot)| {
         let Assignment { owner, epoch } = map.get_assignment(group, slot).unwrap();
-        Release {
+        OwnerRelease {
             group,
             owner,
             epoch,
@@ -134,7 +142,10 @@ fn report_watermarks(harness: &Harness, complete_through: CommitIndex) -> BTreeS
         let report = build_report(&map, node, complete_through);
         monitor.handle_report(machine, node, stream, report, now);
     }
-    for command in (monitor.poll_commands(machine, now, harness.unix_ms)).unwrap() {
+    for command in monitor
+        .poll_commands(machine, now, harness.unix_ms)
+        .unwrap()
+    {
         harness.apply_internal(command).unwrap();
     }
     let operators = compute_status(&mut monitor, machine, now).operators;
@@ -193,9 +204,18 @@ fn restored_catalog_gets_every_source_and_no_index_of_the_lost_history() {
         assert_eq!(membership.slot_operators, expected.slot_operators);
         assert_eq!(membership.revocations, expected.revocations);
         assert!(membership.operators.keys().eq(expected.operators.keys()));
-        assert!((membership.operators.values()).all(|record| record.granted_at <= index));
+        assert!(
+            membership
+                .operators
+                .values()
+                .all(|record| record.granted_at <= index)
+        );
         let sources = list_all_sources(&restored).into_iter();
-        let assignments = (restored.groups.iter().flatten()).zip(map.groups.iter().flatten());
+        let assignments = restored
+            .groups
+            .iter()
+            .flatten()
+            .zip(map.groups.iter().flatten());
         for ((old, new), (old_assignment, assignment)) in
             sources.zip(list_all_sources(&map)).zip(assignments)
         {
@@ -206,7 +226,10 @@ fn restored_catalog_gets_every_source_and_no_index_of_the_lost_history() {
             };
             assert_eq!(assignment.epoch, expected, "seed {seed}");
         }
-        assert_eq!(harness.machine.plan_adoption(&placement).unwrap(), Ok(None));
+        assert_eq!(
+            plan_adoption(&harness.machine, &placement).unwrap(),
+            Ok(None)
+        );
         assert_eq!(
             harness.get_verdict(get_first_segment(&lost_object)),
             Verdict::Unknown
@@ -217,8 +240,11 @@ fn restored_catalog_gets_every_source_and_no_index_of_the_lost_history() {
         // A move or a rebuild ends only when its owners have the segments of older assignments.
         let old_holders = restored.membership.slot_operators;
         let holders = membership.slot_operators.into_iter();
-        let successors =
-            BTreeSet::from_iter(holders.filter(|it| !old_holders.contains(it)).flatten());
+        let successors = BTreeSet::from_iter(
+            holders
+                .filter(|holder| !old_holders.contains(holder))
+                .flatten(),
+        );
         let rebuilding = report_watermarks(&harness, CommitIndex(0));
         assert!(rebuilding.is_superset(&successors), "seed {seed}");
         assert_eq!(
@@ -250,7 +276,7 @@ fn host_of_an_absent_holder_receives_no_other_slot() {
     let (harness, _) = build_filled_catalog(1);
     let (backup, [holder, other]) = (
         harness.export_snapshot(),
-        [0, 1].map(|it| build_node_id(it, 1)),
+        [0, 1].map(|operator| build_node_id(operator, 1)),
     );
     register_on_host(&harness, holder, "shared").unwrap();
     let stored_groups = list_stored_groups(&harness.machine.get_map(), holder);
@@ -266,7 +292,9 @@ fn drained_holder_cannot_move_to_the_host_of_another_slot() {
     let (harness, _) = build_filled_catalog(1);
     let (backup, holder) = (harness.export_snapshot(), build_node_id(0, 1));
     register_on_host(&harness, holder, "new").unwrap();
-    (harness.apply_admin(AdminCommand::DrainNode { node: holder })).unwrap();
+    harness
+        .apply_admin(AdminCommand::DrainNode { node: holder })
+        .unwrap();
     restore_and_adopt(&harness, &backup);
     let host = build_registration(build_node_id(1, 0)).host;
     assert_invalid(
@@ -285,15 +313,19 @@ fn catalog_addresses_stay_and_revocations_are_merged() {
     };
     let revoke_node = |node| {
         let revocation = Revocation::Identity(Identity::Node(node));
-        (harness.apply_admin(AdminCommand::Revoke(revocation))).unwrap();
+        harness
+            .apply_admin(AdminCommand::Revoke(revocation))
+            .unwrap();
     };
     let (backup, nodes) = (
         harness.export_snapshot(),
-        [0, 1].map(|it| build_node_id(it, 0)),
+        [0, 1].map(|operator| build_node_id(operator, 0)),
     );
     set_hosts([0, 1]);
     revoke_node(nodes[0]);
-    (harness.apply_admin(AdminCommand::DrainNode { node: nodes[1] })).unwrap();
+    harness
+        .apply_admin(AdminCommand::DrainNode { node: nodes[1] })
+        .unwrap();
     let placement = get_placement(&harness);
     harness.restore_backup(&backup, 7);
     set_hosts([0, 2]);
@@ -320,7 +352,9 @@ fn catalog_addresses_stay_and_revocations_are_merged() {
 fn map_that_the_backup_includes_undoes_no_later_release() {
     let (harness, _) = build_filled_catalog(2);
     let node = build_node_id(0, 0);
-    (harness.apply_admin(AdminCommand::DrainNode { node })).unwrap();
+    harness
+        .apply_admin(AdminCommand::DrainNode { node })
+        .unwrap();
     let placement = get_placement(&harness);
     release_previous_owners(&harness, || true);
     harness.restore_backup(&harness.export_snapshot(), 7);
@@ -335,7 +369,9 @@ fn map_of_another_history_with_the_version_of_the_backup_is_adopted() {
     let [placement, replaced] = [0, 1].map(|index| {
         harness.machine.import_snapshot(&image[..]).unwrap();
         let node = build_node_id(0, index);
-        (harness.apply_admin(AdminCommand::DrainNode { node })).unwrap();
+        harness
+            .apply_admin(AdminCommand::DrainNode { node })
+            .unwrap();
         get_placement(&harness)
     });
     assert_eq!(placement.map.version, replaced.map.version);
@@ -381,9 +417,7 @@ fn logged_adoption_needs_its_level_its_base_and_registered_sources() {
     let mut placement = get_placement(&harness);
     harness.restore_backup(&backup, 7);
     let plan = |placement: &_| {
-        harness
-            .machine
-            .plan_adoption(placement)
+        plan_adoption(&harness.machine, placement)
             .unwrap()
             .unwrap()
             .unwrap()
@@ -411,7 +445,12 @@ fn periodic_rebalancing_converges() {
         }
         let list_owners = || {
             let map = harness.machine.get_map();
-            Vec::from_iter(map.groups.iter().flatten().map(|it| it.owner))
+            Vec::from_iter(
+                map.groups
+                    .iter()
+                    .flatten()
+                    .map(|assignment| assignment.owner),
+            )
         };
         let initial_owners = list_owners();
         crate::placement::run_monitor(&harness, &[]);

@@ -8,7 +8,9 @@ use coravel_types::*;
 
 fn read_first_page(leader: &mut Leader) -> AffectedObjectPage {
     let (machine, cursor) = (&leader.harness.machine, AffectedObjectCursor::default());
-    let page = (leader.monitor).list_affected_objects(machine, cursor, leader.now);
+    let page = leader
+        .monitor
+        .list_affected_objects(machine, cursor, leader.now);
     page.unwrap()
 }
 
@@ -21,7 +23,9 @@ fn report_failed_repairs(has_source_failures: &[bool], down_slots: &[usize]) -> 
         leader.send_report(leader.harness.get_owner(0, slot), |report| {
             report.repair.unrecoverable_count = 1;
             report.unrecoverable_segments = vec![segment];
-            (report.unattempted_segments).extend((!has_source_failure).then_some(segment));
+            report
+                .unattempted_segments
+                .extend((!has_source_failure).then_some(segment));
         });
     }
     leader
@@ -104,8 +108,13 @@ fn acknowledgement_does_not_count_for_a_node_that_has_lost_unnamed_segments() {
         missing_segments: Vec::new(),
         last_lost_at,
     });
-    (leader.monitor).handle_report(machine, node, stream, report, leader.now);
+    leader
+        .monitor
+        .handle_report(machine, node, stream, report, leader.now);
     let objects = read_first_page(&mut leader).objects;
-    assert_eq!(Vec::from_iter(objects.iter().map(|it| &it.key)), ["lost"]);
+    assert_eq!(
+        Vec::from_iter(objects.iter().map(|object| &object.key)),
+        ["lost"]
+    );
     assert!(!leader.get_status().readable);
 }

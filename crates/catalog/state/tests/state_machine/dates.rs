@@ -55,7 +55,9 @@ fn elect_leader(harness: &Harness) {
         id: BranchId(1),
         ..Branch::default()
     };
-    (harness.apply_internal(InternalCommand::StartBranch(branch))).unwrap();
+    harness
+        .apply_internal(InternalCommand::StartBranch(branch))
+        .unwrap();
 }
 
 #[test]
@@ -111,7 +113,9 @@ fn date_is_weak_if_a_new_leaders_slow_clock_hides_the_election() {
     let mut harness = Harness::with_level(FeatureLevel::STRICT_RECOVERY);
     put_version(&mut harness, 500_200, 500_210).unwrap();
     elect_leader(&harness);
-    (harness.mutate_now(build_delete("a", Precondition::None))).unwrap();
+    harness
+        .mutate_now(build_delete("a", Precondition::None))
+        .unwrap();
     put_version(&mut harness, 500_300, 500_310).unwrap();
     assert!(has_weak_date(&harness));
 }
@@ -135,7 +139,9 @@ fn date_of_overlapping_commits_is_weak_for_all_versions_of_their_second() {
         put_version_from(&mut harness, start, 500_200, 500_210).unwrap();
     }
     assert!(has_weak_date(&harness));
-    (harness.mutate_now(build_delete("a", Precondition::None))).unwrap();
+    harness
+        .mutate_now(build_delete("a", Precondition::None))
+        .unwrap();
     put_version(&mut harness, 500_300, 500_310).unwrap();
     assert!(has_weak_date(&harness));
     put_version(&mut harness, 501_000, 501_010).unwrap();
@@ -151,7 +157,9 @@ fn sequential_versions_of_one_second_have_a_shared_date_from_level_6() {
         let mut harness = Harness::with_level(level);
         let flags = [500_200, 500_300, 501_000, 501_100].map(|unix_ms| {
             if unix_ms > 501_000 {
-                (harness.mutate_now(build_delete("a", Precondition::None))).unwrap();
+                harness
+                    .mutate_now(build_delete("a", Precondition::None))
+                    .unwrap();
             }
             put_version(&mut harness, unix_ms, unix_ms + 10).unwrap();
             let response = harness.run_query(CALLER, build_lookup("a")).unwrap();

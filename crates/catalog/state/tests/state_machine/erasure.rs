@@ -3,7 +3,8 @@
 use crate::fixture::*;
 use crate::harness::*;
 use crate::version_harness::*;
-use coravel_catalog_state::{InternalCommand, Monitor, MonitorConfig};
+use coravel_catalog_controller::{Monitor, MonitorConfig};
+use coravel_catalog_state::InternalCommand;
 use coravel_protocol::command::*;
 use coravel_protocol::erasure::*;
 use coravel_protocol::query::*;
@@ -37,14 +38,14 @@ impl VersionHarness {
         }
     }
 
-    fn put_segments(&mut self, key: &str, count: usize) -> Vec<SegmentId> {
+    pub fn put_segments(&mut self, key: &str, count: usize) -> Vec<SegmentId> {
         let object = self.harness.build_object(&vec![0; count]);
         self.apply_operation(build_put(key, &object, Precondition::None))
             .unwrap();
         list_segments(&object.manifest).collect()
     }
 
-    fn delete_key(&mut self, key: &str) {
+    pub fn delete_key(&mut self, key: &str) {
         self.apply_operation(build_delete(key, Precondition::None))
             .unwrap();
     }
@@ -53,7 +54,12 @@ impl VersionHarness {
         self.harness.apply_client(caller, Command::Erasure(command))
     }
 
-    fn add_chunk(&self, erasure: ErasureId, chunk_index: u32, segments: &[SegmentId]) -> Outcome {
+    pub fn add_chunk(
+        &self,
+        erasure: ErasureId,
+        chunk_index: u32,
+        segments: &[SegmentId],
+    ) -> Outcome {
         let command = ErasureCommand::AddSegments {
             erasure,
             chunk_index,
@@ -62,7 +68,7 @@ impl VersionHarness {
         self.run_erasure_command(CALLER, command)
     }
 
-    fn submit_request(&self, segments: &[SegmentId]) -> ErasureId {
+    pub fn submit_request(&self, segments: &[SegmentId]) -> ErasureId {
         let chunks = || segments.chunks(MAX_CHUNK_SEGMENT_COUNT);
         let erasure = chunks()
             .fold(None, |hash, chunk| Some(hash_erasure_chunk(hash, chunk)))
@@ -75,7 +81,7 @@ impl VersionHarness {
         erasure
     }
 
-    fn approve_request(&self, caller: Identity, erasure: ErasureId) -> Outcome {
+    pub fn approve_request(&self, caller: Identity, erasure: ErasureId) -> Outcome {
         let hospital = GATEWAY.hospital;
         self.run_erasure_command(caller, ErasureCommand::Approve { hospital, erasure })
     }
@@ -103,7 +109,7 @@ impl VersionHarness {
         panic!("the cleanup does not end");
     }
 
-    fn check_verdicts(&self, segments: &[SegmentId], expected: Verdict) {
+    pub fn check_verdicts(&self, segments: &[SegmentId], expected: Verdict) {
         let segments = segments.to_vec();
         let verdicts = self
             .harness
@@ -112,7 +118,7 @@ impl VersionHarness {
         assert_eq!(verdicts.iter().find(|&&verdict| verdict != expected), None);
     }
 
-    fn get_coverage(&self) -> RemovalCoverage {
+    pub fn get_coverage(&self) -> RemovalCoverage {
         self.harness
             .run_query(CALLER, GetRemovalCoverage {})
             .unwrap()

@@ -2,6 +2,7 @@
 
 use crate::fixture::*;
 use crate::monitor::Leader;
+use coravel_catalog_controller::plan_command;
 use coravel_catalog_state::InternalCommand;
 use coravel_protocol::command::{AdminCommand, Command};
 use coravel_protocol::events::*;
@@ -127,9 +128,12 @@ fn event_is_logged_only_with_its_command() {
     let leader = Leader::with_event_log();
     let (harness, node) = (&leader.harness, build_node_id(0, 0));
     let drain = Command::Administer(AdminCommand::DrainNode { node });
-    let plan = harness
-        .machine
-        .plan_command(Identity::Admin, &drain, &Default::default());
+    let plan = plan_command(
+        &harness.machine,
+        Identity::Admin,
+        &drain,
+        &Default::default(),
+    );
     let event = build_event(Identity::Admin, Action::DrainNode { node });
     let command = InternalCommand::ApplyWithEvent {
         command: Box::new(plan.unwrap().unwrap().unwrap()),

@@ -1,8 +1,10 @@
 //! A state machine with six operators, and builders of commands. The benchmark shares this file.
 
 use bytes::Bytes;
-use coravel_catalog_state::{ClusterHealth, is_planned_command, validate_command};
-use coravel_catalog_state::{Durability, InternalCommand, LogCommand, Monitor, StateMachine};
+use coravel_catalog_controller::Monitor;
+use coravel_catalog_controller::{ClusterHealth, is_planned_command, plan_command};
+use coravel_catalog_state::validate_command;
+use coravel_catalog_state::{Durability, InternalCommand, LogCommand, StateMachine};
 use coravel_protocol::command::*;
 use coravel_protocol::query::TypedQuery;
 use coravel_protocol::status::*;
@@ -90,13 +92,19 @@ pub fn build_complete(
     let mut object = tail.clone();
     for (_, part) in parts.iter().rev() {
         object.manifest.summary.size += part.manifest.summary.size;
-        (object.manifest.segments).splice(..0, part.manifest.segments.clone());
-        (object.acknowledgements).splice(..0, part.acknowledgements.clone());
+        object
+            .manifest
+            .segments
+            .splice(..0, part.manifest.segments.clone());
+        object
+            .acknowledgements
+            .splice(..0, part.acknowledgements.clone());
     }
     Operation::CompleteUpload {
         name: build_name(key),
         upload,
-        parts: (parts.iter())
+        parts: parts
+            .iter()
             .map(|(number, part)| (*number, part.manifest.summary.version))
             .collect(),
         object,
@@ -158,7 +166,9 @@ pub fn compute_status(
         replicas: Vec::new(),
     };
     let wall_clock_ms = machine.get_unix_ms().unwrap_or(0);
-    (monitor.compute_status(machine, catalog, Default::default(), now, wall_clock_ms)).unwrap()
+    monitor
+        .compute_status(machine, catalog, Default::default(), now, wall_clock_ms)
+        .unwrap()
 }
 
 /// A gateway's state under one lease.
@@ -207,7 +217,8 @@ impl Writer {
             node: assignment.owner,
             disk_incarnation: map.nodes[&assignment.owner].registration.disk_incarnation,
         };
-        let segments: Vec<_> = (groups.iter())
+        let segments: Vec<_> = groups
+            .iter()
             .map(|&group| self.build_segment(GroupId(group), data_size))
             .collect();
         let summary = ManifestSummary {
@@ -221,7 +232,8 @@ impl Writer {
         };
         StoredManifest {
             manifest: Manifest { summary, segments },
-            acknowledgements: (groups.iter())
+            acknowledgements: groups
+                .iter()
                 .map(|&group| map.groups[usize::from(group)].map(acknowledge).to_vec())
                 .collect(),
         }
@@ -318,7 +330,8 @@ impl Catalog {
             incarnation: self.machine.get_position().incarnation,
             counter: 0,
         };
-        (self.apply_client(Identity::Gateway(gateway), writer.build_renewal())).unwrap();
+        self.apply_client(Identity::Gateway(gateway), writer.build_renewal())
+            .unwrap();
         writer
     }
 
@@ -326,7 +339,8 @@ impl Catalog {
         let command = Command::CloseLease {
             lease: writer.lease,
         };
-        (self.apply_client(Identity::Gateway(writer.gateway), command)).unwrap();
+        self.apply_client(Identity::Gateway(writer.gateway), command)
+            .unwrap();
     }
 
     /// Applies an operation that starts now.
@@ -359,10 +373,7 @@ impl Catalog {
         command: &Command,
         health: &ClusterHealth,
     ) -> Outcome {
-        let plan = self
-            .machine
-            .plan_command(caller, command, health)
-            .unwrap()?;
+        let plan = plan_command(&self.machine, caller, command, health).unwrap()?;
         if let Some(command) = plan {
             self.apply_internal(command)
                 .expect("apply accepts every current plan");

@@ -115,7 +115,7 @@ fn assert_same_rows(actual: &StateMachine, expected: &StateMachine) {
 fn history_has_rows_of_every_table() {
     let rows = load_history()
         .into_iter()
-        .flat_map(|it| parse_snapshot(&it.snapshot));
+        .flat_map(|step| parse_snapshot(&step.snapshot));
     let table_indexes: BTreeSet<_> = rows.map(|row| row.0).collect();
     assert_eq!(table_indexes.len(), TABLE_NAMES.split(' ').count());
 }

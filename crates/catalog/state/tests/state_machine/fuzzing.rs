@@ -2,7 +2,8 @@
 
 use crate::fixture::*;
 use crate::harness::*;
-use coravel_catalog_state::{InternalCommand, Monitor, MonitorConfig};
+use coravel_catalog_controller::{Monitor, MonitorConfig};
+use coravel_catalog_state::InternalCommand;
 use coravel_fuzzing::generate_values;
 use coravel_protocol::command::*;
 use coravel_protocol::query::*;
@@ -18,14 +19,20 @@ fn create_harness() -> (Harness, Part) {
     let mut harness = Harness::new();
     harness.put_object("a/b");
     let part = (1, harness.build_object(&[1, 2]));
-    (harness.mutate_now(build_create_upload("c", UPLOAD))).unwrap();
-    (harness.mutate_now(build_put_part("c", UPLOAD, &part))).unwrap();
+    harness
+        .mutate_now(build_create_upload("c", UPLOAD))
+        .unwrap();
+    harness
+        .mutate_now(build_put_part("c", UPLOAD, &part))
+        .unwrap();
     (harness, part)
 }
 
 /// Reads every record that refers to another, and then collects all garbage.
 fn check_references(harness: &mut Harness) {
-    let live_count = (harness.list_index(100).iter())
+    let live_count = harness
+        .list_index(100)
+        .iter()
         .filter(|entry| matches!(entry, IndexEntry::Live(_)))
         .count();
     let (machine, now) = (&harness.machine, Instant::now());
@@ -33,7 +40,9 @@ fn check_references(harness: &mut Harness) {
     let status = compute_status(&mut monitor, machine, now);
     assert_eq!(status.segment_count, live_count as u64);
     let through_unix_ms = harness.unix_ms;
-    (harness.apply_internal(InternalCommand::AbortUploads { through_unix_ms })).unwrap();
+    harness
+        .apply_internal(InternalCommand::AbortUploads { through_unix_ms })
+        .unwrap();
     harness.end_grace_periods(through_unix_ms);
     harness.trim_tables();
     let map = harness.machine.get_map();
@@ -185,7 +194,9 @@ fn fuzzed_reports_of_one_node_do_not_give_full_redundancy() {
     for mutant in generate_values(&report) {
         monitor.handle_report(machine, node, stream, mutant, now);
         monitor.compute_hints(machine, now);
-        (monitor.poll_commands(machine, now, harness.unix_ms)).unwrap();
+        monitor
+            .poll_commands(machine, now, harness.unix_ms)
+            .unwrap();
         assert!(!compute_status(&mut monitor, machine, now).full_redundancy);
     }
 }
@@ -195,7 +206,9 @@ fn fuzzed_map_deltas_apply_wholly_or_not_at_all() {
     let harness = Harness::with_size(2, 2);
     let base = harness.machine.get_map();
     let node = harness.get_owner(0, 0);
-    (harness.apply_admin(AdminCommand::DrainNode { node })).unwrap();
+    harness
+        .apply_admin(AdminCommand::DrainNode { node })
+        .unwrap();
     for delta in generate_values(&base.compute_delta(&harness.machine.get_map())) {
         let (mut map, version) = (ClusterMap::clone(&base), delta.version);
         match map.apply_delta(delta) {

@@ -76,8 +76,9 @@ impl Leader {
     pub fn list_affected_objects(&mut self) -> BTreeMap<String, bool> {
         let (mut objects, mut next_cursor) = (BTreeMap::new(), Some(Default::default()));
         while let Some(cursor) = next_cursor {
-            let page =
-                (self.monitor).list_affected_objects(&self.harness.machine, cursor, self.now);
+            let page = self
+                .monitor
+                .list_affected_objects(&self.harness.machine, cursor, self.now);
             let page = page.unwrap();
             for (object, segments) in page.objects.into_iter().zip(page.unverified_segments) {
                 assert_eq!(objects.insert(object.key, !segments.is_empty()), None);
@@ -93,7 +94,11 @@ fn add_gaps(report: &mut NodeReport, gaps: GroupGaps) {
         GapEdit::Add(range) => Some(range.start.get_previous_index()),
         _ => None,
     });
-    for progress in report.groups.iter_mut().filter(|it| it.group == gaps.group) {
+    for progress in report
+        .groups
+        .iter_mut()
+        .filter(|progress| progress.group == gaps.group)
+    {
         progress.complete_through = first_gap.unwrap_or(gaps.listed_through);
     }
     report.gaps.get_or_insert_default().push(gaps);
@@ -148,7 +153,7 @@ fn is_readable(copies: &[StoredCopy]) -> bool {
     let count_blocks = |stripe: u8| {
         copies
             .iter()
-            .filter(|it| it.intact_stripes >> stripe & 1 == 1)
+            .filter(|copy| copy.intact_stripes >> stripe & 1 == 1)
             .count()
     };
     (0..4).all(|stripe| count_blocks(stripe) >= ROW_COUNT)
@@ -161,10 +166,10 @@ fn results_agree_with_a_model_of_the_disks() {
     for seed in 0..40 {
         let (mut leader, mut random) = (Leader::new(), StdRng::seed_from_u64(seed));
         let is_exact = seed % 2 == 0;
-        (leader
+        leader
             .harness
-            .mutate_now(build_delete("a", Precondition::None)))
-        .unwrap();
+            .mutate_now(build_delete("a", Precondition::None))
+            .unwrap();
         let first_index = leader.harness.machine.get_position().index.0;
         let (object_count, mut segments) = (if seed < 20 { 40 } else { 1 }, Vec::new());
         for key in (0..object_count).map(|index| format!("key{index:02}")) {
@@ -178,7 +183,10 @@ fn results_agree_with_a_model_of_the_disks() {
         for &node in map.nodes.keys() {
             let (slot, is_down) = (node.operator.0 as usize, random.random_bool(0.1));
             let mut groups = Vec::new();
-            for (group, _) in map.list_groups().filter(|(_, it)| it[slot].owner == node) {
+            for (group, _) in map
+                .list_groups()
+                .filter(|(_, assignments)| assignments[slot].owner == node)
+            {
                 let mut gaps = leader.build_gaps(group, slot, &[]);
                 if !is_exact && random.random_bool(0.2) {
                     gaps.listed_through.0 = first_index + random.random_range(0..=object_count);
@@ -187,7 +195,7 @@ fn results_agree_with_a_model_of_the_disks() {
                 let mut copies = Vec::new();
                 for (_, segment, all) in segments
                     .iter_mut()
-                    .filter(|it| it.1.descriptor.id.group == group)
+                    .filter(|segment| segment.1.descriptor.id.group == group)
                 {
                     if is_down {
                         all[slot] = StoredCopy {
@@ -212,12 +220,12 @@ fn results_agree_with_a_model_of_the_disks() {
             }
             if !is_down {
                 leader.send_report(node, |report| {
-                    groups.into_iter().for_each(|it| add_gaps(report, it))
+                    groups.into_iter().for_each(|gaps| add_gaps(report, gaps))
                 });
             }
         }
-        let unreadable = Vec::from_iter(segments.iter().filter(|it| !is_readable(&it.2)));
-        let unreadable_keys = BTreeSet::from_iter(unreadable.iter().map(|it| &it.0));
+        let unreadable = Vec::from_iter(segments.iter().filter(|segment| !is_readable(&segment.2)));
+        let unreadable_keys = BTreeSet::from_iter(unreadable.iter().map(|segment| &segment.0));
         let (unreadable_count, unverified_count) = leader.count_affected_segments();
         let objects = leader.list_affected_objects();
         let bounds = unreadable_count..=unreadable_count + unverified_count;
@@ -236,7 +244,10 @@ fn results_agree_with_a_model_of_the_disks() {
         if is_exact {
             let mut expected = [0; SLOT_COUNT + 1];
             for (_, _, copies) in &segments {
-                expected[copies.iter().filter(|it| it.intact_stripes == 15).count()] += 1;
+                expected[copies
+                    .iter()
+                    .filter(|copy| copy.intact_stripes == 15)
+                    .count()] += 1;
             }
             assert_eq!(
                 leader.get_status().segments_by_reachable_projections,
@@ -251,17 +262,19 @@ fn results_agree_with_a_model_of_the_disks() {
             .get_status()
             .nodes
             .into_iter()
-            .filter(|it| it.disk_health.is_none());
+            .filter(|node| node.disk_health.is_none());
         for node in down_nodes {
             let stream = leader.send_report(node.id, |_| {});
-            (leader.monitor).handle_stream_closed(node.id, stream, leader.now);
+            leader
+                .monitor
+                .handle_stream_closed(node.id, stream, leader.now);
         }
         let is_allowed = check_operator_revocation(&mut leader, 0).is_ok();
         let has_quorum = |copies: &[StoredCopy]| {
-            copies.iter().filter(|it| it.state.is_none()).count() >= ROW_COUNT
+            copies.iter().filter(|copy| copy.state.is_none()).count() >= ROW_COUNT
         };
         assert!(
-            !is_allowed || segments.iter().all(|it| has_quorum(&it.2[1..])),
+            !is_allowed || segments.iter().all(|segment| has_quorum(&segment.2[1..])),
             "seed={seed}"
         );
         revocation_outcomes.insert(is_allowed);
@@ -301,10 +314,10 @@ fn segments_beyond_the_row_limit_are_unverified_until_a_later_status_counts_them
     assert!(unverified_count > 0);
     assert_eq!(leader.count_affected_segments(), (20_000, 0));
 
-    (leader
+    leader
         .harness
-        .mutate_now(build_delete("c", Precondition::None)))
-    .unwrap();
+        .mutate_now(build_delete("c", Precondition::None))
+        .unwrap();
     leader.apply_due_commands();
     assert_eq!(
         leader.count_affected_segments().0 + 1,
@@ -394,7 +407,9 @@ fn audit_finding_overrides_a_nodes_record() {
         segment: segments[0].descriptor.id,
         finding: Finding::DigestMismatch,
     };
-    let outcome = (leader.monitor).handle_fault_report(&leader.harness.machine, GATEWAY, report);
+    let outcome = leader
+        .monitor
+        .handle_fault_report(&leader.harness.machine, GATEWAY, report);
     outcome.unwrap().unwrap();
     for ranges in [&[][..], &[build_range(&segments, Undurable)]] {
         leader.send_owner_ranges(2, ranges);
@@ -457,7 +472,8 @@ fn move_raises_no_alarm_after_an_election_with_two_operators_down() {
 fn edits_apply_to_the_previous_report_of_the_same_stream_and_invalid_ones_prove_nothing() {
     let mut leader = Leader::new();
     let segments = leader.put_live_segments("b", &[0; 3]);
-    let [first, second, third] = [0, 1, 2].map(|it| build_range(&segments[it..=it], Absent));
+    let [first, second, third] =
+        [0, 1, 2].map(|index| build_range(&segments[index..=index], Absent));
     let too_many = (1..=MAX_RANGE_COUNT as u64 + 1).map(|index| GapRange {
         start: IndexPosition::from_commit(CommitIndex(index)),
         end: IndexPosition::from_commit_end(CommitIndex(index)),
@@ -488,7 +504,9 @@ fn edits_apply_to_the_previous_report_of_the_same_stream_and_invalid_ones_prove_
             edits,
             ..leader.build_gaps(GroupId(0), 2, &[])
         }]);
-        (leader.monitor).handle_report(machine, node, stream, report, leader.now);
+        leader
+            .monitor
+            .handle_report(machine, node, stream, report, leader.now);
         assert_eq!(leader.count_affected_segments(), expected);
     }
 }

@@ -64,9 +64,12 @@ fn deleted_segment_from_before_a_restore_or_rollback_stays_dead() {
     for is_restored in [true, false] {
         let mut harness = Harness::with_level(FeatureLevel::STRICT_RESTORE);
         let segment = get_first_segment(&harness.put_object("a"));
-        match is_restored {
-            true => harness.restore_backup(&harness.export_snapshot(), 7),
-            false => (harness.apply_internal(InternalCommand::RecordRollback(GATEWAY))).unwrap(),
+        if is_restored {
+            harness.restore_backup(&harness.export_snapshot(), 7)
+        } else {
+            harness
+                .apply_internal(InternalCommand::RecordRollback(GATEWAY))
+                .unwrap()
         }
         delete_and_trim_object(&mut harness, "a");
         assert_eq!(harness.get_verdict(segment), Verdict::Dead);
@@ -85,7 +88,9 @@ fn segment_that_was_trimmed_before_a_restore_stays_dead() {
 
 fn delete_and_trim_object(harness: &mut Harness, key: &str) {
     harness.rotate_lease();
-    (harness.mutate_now(build_delete(key, Precondition::None))).unwrap();
+    harness
+        .mutate_now(build_delete(key, Precondition::None))
+        .unwrap();
     harness.end_grace_periods(u64::MAX);
     harness.rotate_lease();
     harness.trim_tables();
@@ -273,7 +278,9 @@ fn deletion_of_long_keys_frees_their_rows() {
     let keys = Vec::from_iter((0..20).map(|number| format!("{number:01000}")));
     keys.iter().for_each(|key| drop(harness.put_object(key)));
     for key in &keys {
-        (harness.mutate_now(build_delete(key, Precondition::None))).unwrap();
+        harness
+            .mutate_now(build_delete(key, Precondition::None))
+            .unwrap();
     }
     let freed_bytes = harness.machine.get_freed_bytes();
     assert!(freed_bytes > 20_000, "freed_bytes={freed_bytes}");
@@ -285,7 +292,9 @@ fn deletion_overtakes_an_older_write_with_either_form_of_its_marker() {
     let delete_keys = |harness: &mut Harness, keys: [&str; 2]| {
         let start = harness.machine.get_position();
         for key in keys {
-            (harness.mutate_now(build_delete(key, Precondition::None))).unwrap();
+            harness
+                .mutate_now(build_delete(key, Precondition::None))
+                .unwrap();
         }
         start
     };

@@ -3,7 +3,8 @@
 use crate::fixture::*;
 use crate::harness::*;
 use crate::monitor::Leader;
-use coravel_catalog_state::{ClusterHealth, InternalCommand, Monitor, MonitorConfig};
+use coravel_catalog_controller::{ClusterHealth, Monitor, MonitorConfig, plan_host_replacement};
+use coravel_catalog_state::InternalCommand;
 use coravel_protocol::command::*;
 use coravel_protocol::status::IncompleteGroup;
 use coravel_types::*;
@@ -39,7 +40,11 @@ fn observe_cluster(
     let (map, now) = (machine.get_map(), start + config.report_timeout);
     let mut monitor = Monitor::new(config, machine, start).unwrap();
     assert!(monitor.compute_health(machine, start).is_none());
-    for &node in (map.nodes.keys()).filter(|node| !down_operators.contains(&node.operator.0)) {
+    for &node in map
+        .nodes
+        .keys()
+        .filter(|node| !down_operators.contains(&node.operator.0))
+    {
         let report = if empty_operator == Some(node.operator.0) {
             build_empty_report(&map, node)
         } else {
@@ -125,7 +130,7 @@ fn catalog_keeps_a_voting_majority_of_its_hosts() {
     let mut health = ClusterHealth::default();
     let replace_host = |old, new, address: &str, health: &ClusterHealth| {
         let (old, new) = (CatalogHostId(old), CatalogHostId(new));
-        let plan = (harness.machine).plan_host_replacement(old, new, address.into(), health);
+        let plan = plan_host_replacement(&harness.machine, old, new, address.into(), health);
         harness.apply_internal(plan.unwrap()?.unwrap())
     };
     for host in [0, 7] {
@@ -154,8 +159,10 @@ fn replaced_host_counts_while_it_is_a_voter() {
         voter_sets: vec![(0..5).map(CatalogHostId).collect()],
         ..ClusterHealth::default()
     };
-    let plan = (harness.machine).plan_host_replacement(old, new, "new:1".into(), &health);
-    (harness.apply_internal(plan.unwrap().unwrap().unwrap())).unwrap();
+    let plan = plan_host_replacement(&harness.machine, old, new, "new:1".into(), &health);
+    harness
+        .apply_internal(plan.unwrap().unwrap().unwrap())
+        .unwrap();
     health.unavailable_hosts = [1, 5].map(CatalogHostId).into();
     check_revocation(&harness, build_host_revocation(0), &health).unwrap();
     health.unavailable_hosts.insert(CatalogHostId(2));
@@ -167,7 +174,9 @@ fn replaced_host_counts_while_it_is_a_voter() {
 fn data_moves_only_to_nodes_that_are_up_and_large_enough() {
     let mut harness = Harness::with_size(2, 2);
     let object =
-        (harness.writer).build_manifest(&harness.catalog.machine.get_map(), &[0, 1], 8 << 20);
+        harness
+            .writer
+            .build_manifest(&harness.catalog.machine.get_map(), &[0, 1], 8 << 20);
     harness
         .mutate_now(build_put("a", &object, Precondition::None))
         .unwrap();
@@ -214,7 +223,9 @@ fn data_moves_only_to_nodes_that_are_up_and_large_enough() {
 }
 
 pub fn check_operator_revocation(leader: &mut Leader, operator: u32) -> Outcome {
-    let health = (leader.monitor).compute_health(&leader.harness.machine, leader.now);
+    let health = leader
+        .monitor
+        .compute_health(&leader.harness.machine, leader.now);
     let revocation = Revocation::Operator(OperatorId(operator));
     check_revocation(&leader.harness, revocation, &health.unwrap())
 }
@@ -276,7 +287,9 @@ fn revocation_counts_only_the_acknowledgements_of_an_unlisted_segment() {
 fn drain_counts_the_unreleased_groups_of_its_recipients() {
     let mut harness = Harness::with_size(3, 3);
     let object =
-        (harness.writer).build_manifest(&harness.catalog.machine.get_map(), &[0, 1, 2], 8 << 20);
+        harness
+            .writer
+            .build_manifest(&harness.catalog.machine.get_map(), &[0, 1, 2], 8 << 20);
     let operation = build_put("a", &object, Precondition::None);
     harness.mutate_now(operation).unwrap();
     // Two nodes have exchanged their groups, and neither is released yet.
@@ -284,13 +297,16 @@ fn drain_counts_the_unreleased_groups_of_its_recipients() {
     let base = harness.machine.get_map();
     let mut map = ClusterMap::clone(&base);
     for (group, node) in [(1, second), (2, first)] {
-        (map.previous_owners).insert((GroupId(group), Slot::ALL[0]), vec![node]);
+        map.previous_owners
+            .insert((GroupId(group), Slot::ALL[0]), vec![node]);
     }
     let change = Box::new(coravel_catalog_state::MapChange {
         delta: base.compute_delta(&map),
         allow_shared_hosts: false,
     });
-    (harness.apply_internal(InternalCommand::ChangeMap(change))).unwrap();
+    harness
+        .apply_internal(InternalCommand::ChangeMap(change))
+        .unwrap();
     // A projection has 2 MiB.
     for (disk_bytes, is_allowed) in [(5 << 20, false), (7 << 20, true)] {
         let health = ClusterHealth {
@@ -306,8 +322,9 @@ fn drain_counts_the_unreleased_groups_of_its_recipients() {
 #[test]
 fn replacement_needs_space_for_the_longer_projections_of_its_slot() {
     let mut harness = Harness::with_size(1, 1);
-    let object =
-        (harness.writer).build_manifest(&harness.catalog.machine.get_map(), &[0], 32 << 20);
+    let object = harness
+        .writer
+        .build_manifest(&harness.catalog.machine.get_map(), &[0], 32 << 20);
     let operation = build_put("a", &object, Precondition::None);
     harness.mutate_now(operation).unwrap();
     harness.add_operator(6, None, 1);
@@ -336,10 +353,14 @@ fn node_that_may_offer_the_fourth_slot_is_not_revoked() {
     let holder = build_node_id(0, (owners[0].index + 1) % 3);
     leader.send_report(holder, |report| report.offered_group_count = 1);
     let mut nodes = leader.get_status().nodes.into_iter();
-    assert!(nodes.all(|it| it.unreleased_group_count == u32::from(it.id == holder)));
+    assert!(nodes.all(
+        |node_status| node_status.unreleased_group_count == u32::from(node_status.id == holder)
+    ));
     for (owner, is_allowed) in owners.into_iter().zip([true, true, false]) {
         leader.send_report(owner, |report| report.groups.clear());
-        let health = (leader.monitor).compute_health(&leader.harness.machine, leader.now);
+        let health = leader
+            .monitor
+            .compute_health(&leader.harness.machine, leader.now);
         let revocation = Revocation::Identity(Identity::Node(holder));
         let outcome = check_revocation(&leader.harness, revocation, &health.unwrap());
         assert_eq!(outcome.is_ok(), is_allowed, "{outcome:?}");

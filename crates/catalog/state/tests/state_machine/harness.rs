@@ -92,7 +92,8 @@ impl Harness {
     }
 
     pub fn end_grace_periods(&self, through_unix_ms: u64) {
-        (self.apply_internal(InternalCommand::EndGracePeriods { through_unix_ms })).unwrap();
+        self.apply_internal(InternalCommand::EndGracePeriods { through_unix_ms })
+            .unwrap();
     }
 
     pub fn get_owner(&self, group: u16, slot: usize) -> NodeId {
@@ -160,7 +161,9 @@ impl Harness {
             let page_entries: Vec<_> = pages.iter().flat_map(|page| &page.entries).collect();
             assert!(page_entries.len() <= max_count as usize);
             entries.extend(page_entries);
-            cursors = (pages.iter().filter(|page| page.is_truncated))
+            cursors = pages
+                .iter()
+                .filter(|page| page.is_truncated)
                 .map(|page| (page.group, page.next_cursor))
                 .collect();
         }

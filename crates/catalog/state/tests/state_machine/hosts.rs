@@ -4,7 +4,8 @@ use crate::events::list_operator_nodes;
 use crate::fixture::*;
 use crate::harness::CALLER;
 use crate::monitor::Leader;
-use coravel_catalog_state::{ClusterHealth, InternalCommand, MapChange, validate_command};
+use coravel_catalog_controller::{ClusterHealth, plan_maintenance};
+use coravel_catalog_state::{InternalCommand, MapChange, validate_command};
 use coravel_protocol::command::*;
 use coravel_types::*;
 
@@ -31,7 +32,10 @@ impl Leader {
         let mut leader = Self::with_event_log();
         let harness = &leader.harness;
         let change = MapChange {
-            delta: (harness.machine.get_map()).compute_delta(&harness.machine.get_map()),
+            delta: harness
+                .machine
+                .get_map()
+                .compute_delta(&harness.machine.get_map()),
             allow_shared_hosts: true,
         };
         let command = InternalCommand::ChangeMap(Box::new(change));
@@ -51,8 +55,14 @@ impl Leader {
     fn set_maintenance(&mut self, caller: Identity, host: &str, duration_seconds: u32) -> Outcome {
         let (health, harness) = (self.get_health(), &self.harness);
         let machine = &harness.machine;
-        let plan =
-            machine.plan_maintenance(caller, host, duration_seconds, harness.unix_ms, &health);
+        let plan = plan_maintenance(
+            machine,
+            caller,
+            host,
+            duration_seconds,
+            harness.unix_ms,
+            &health,
+        );
         harness.apply_internal(plan.unwrap()?.unwrap())
     }
 

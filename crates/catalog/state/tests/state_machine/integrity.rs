@@ -227,13 +227,14 @@ fn hash_of_the_read_rows_differs_only_if_one_of_them_is_wrong() {
     ] {
         let copy = open_tampered_copy(&harness, table, StoredHash::Stale);
         let ranges = record_lookup(&copy, "scan");
-        let [own, other] = [&copy, &harness.machine].map(|it| it.hash_rows(&ranges).unwrap());
+        let [own, other] =
+            [&copy, &harness.machine].map(|machine| machine.hash_rows(&ranges).unwrap());
         assert_eq!(own != other, is_read, "{table}");
     }
     // A scan that finds no row depends on its whole range.
     let copy = open_tampered_copy(&harness, "BUCKETS", StoredHash::Stale);
     let (_, ranges) = RowRanges::record_reads(|| copy.run_query(CALLER, &ListBuckets {}.into()));
-    let [own, other] = [&copy, &harness.machine].map(|it| it.hash_rows(&ranges).unwrap());
+    let [own, other] = [&copy, &harness.machine].map(|machine| machine.hash_rows(&ranges).unwrap());
     assert_ne!(own, other);
 }
 

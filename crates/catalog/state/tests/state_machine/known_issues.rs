@@ -1,4 +1,4 @@
-//! Expected failures, which the README's known issues describe.
+//! Expected failures, which `docs/known-issues.md` describes.
 
 use crate::harness::Harness;
 

@@ -3,7 +3,8 @@
 use crate::fixture::*;
 use crate::harness::*;
 use crate::monitor::Leader;
-use coravel_catalog_state::{InternalCommand, Limits, MonitorConfig};
+use coravel_catalog_controller::MonitorConfig;
+use coravel_catalog_state::{InternalCommand, Limits};
 use coravel_protocol::command::*;
 use coravel_protocol::query::{GetVerdicts, Verdict};
 use coravel_types::*;
@@ -45,7 +46,7 @@ fn count_verdicts(leader: &Leader, segments: &[SegmentId], expected: Verdict) ->
     verdicts
         .unwrap()
         .iter()
-        .filter(|&&it| it == expected)
+        .filter(|&&verdict| verdict == expected)
         .count()
 }
 
@@ -156,7 +157,9 @@ fn abort_large_upload(leader: &mut Leader, before_abort: fn(&mut Harness)) -> Ve
     }
     before_abort(harness);
     let name = build_name("scan");
-    (harness.mutate_now(Operation::AbortUpload { name, upload })).unwrap();
+    harness
+        .mutate_now(Operation::AbortUpload { name, upload })
+        .unwrap();
     let segments = Vec::from_iter(list_segments(&part.1.manifest));
     assert_eq!(count_verdicts(leader, &segments, Verdict::Retained), 0);
     segments
@@ -169,7 +172,9 @@ fn queued_segments_of_an_upload_are_kept_only_if_its_abort_follows_a_restore_or_
         harness.rotate_lease();
     };
     let report_rollback = |harness: &mut Harness| {
-        (harness.apply_internal(InternalCommand::RecordRollback(GATEWAY))).unwrap();
+        harness
+            .apply_internal(InternalCommand::RecordRollback(GATEWAY))
+            .unwrap();
     };
     let cases: [(fn(&mut Harness), _); 3] = [
         (|_| {}, Verdict::Dead),

@@ -106,6 +106,22 @@ fn expiry_is_refused_below_its_feature_level() {
 }
 
 #[test]
+fn version_that_was_noncurrent_before_the_upgrade_expires() {
+    let mut catalog = VersionHarness::with_versioning();
+    let [old, current] = [(); 2].map(|()| catalog.put_version("a"));
+    let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::LIFECYCLE_AND_ERASURE);
+    catalog.harness.apply_internal(command).unwrap();
+    catalog.store_rules(Some(Bytes::from_static(b"sealed")));
+    catalog.renew_lease();
+    let expiry = catalog.plan_expiry(old, 0);
+    assert!(matches!(expiry.target, ExpiryTarget::Noncurrent { .. }));
+    assert_eq!(catalog.expire_entry(&expiry), Ok(Deleted));
+    let versions = catalog.list_all_versions(10);
+    let names = Vec::from_iter(versions.iter().map(|entry| entry.name));
+    assert_eq!(names, [current]);
+}
+
+#[test]
 fn versions_of_one_key_expire_together_and_keep_their_grace_period() {
     let mut catalog = VersionHarness::with_rules();
     let (old, object) = catalog.put_locked("a", None).unwrap();

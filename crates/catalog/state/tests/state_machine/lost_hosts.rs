@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use crate::harness::*;
 use crate::monitor::Leader;
-use coravel_catalog_state::MonitorConfig;
+use coravel_catalog_controller::MonitorConfig;
 use coravel_protocol::command::Precondition;
 use coravel_types::*;
 use std::ops::Range;
@@ -22,7 +22,9 @@ fn build_leader(host_count: u32, fill_percent: u64) -> Leader {
     let mut harness = Harness::with_size(node_count, node_count * GROUPS_PER_NODE);
     let groups = Vec::from_iter(0..(node_count * GROUPS_PER_NODE) as u16);
     let object =
-        (harness.writer).build_manifest(&harness.catalog.machine.get_map(), &groups, 16 << 20);
+        harness
+            .writer
+            .build_manifest(&harness.catalog.machine.get_map(), &groups, 16 << 20);
     let geometry = object.manifest.segments[0].descriptor.geometry;
     let node_bytes = u64::from(GROUPS_PER_NODE) * geometry.get_projection_size(Slot::ALL[0]) as u64;
     for node in list_nodes(0..node_count) {
@@ -33,7 +35,9 @@ fn build_leader(host_count: u32, fill_percent: u64) -> Leader {
         };
         harness.register_node(node, registration);
     }
-    (harness.mutate_now(build_put("b", &object, Precondition::None))).unwrap();
+    harness
+        .mutate_now(build_put("b", &object, Precondition::None))
+        .unwrap();
     let mut leader = Leader::from_harness(harness);
     leader.send_reports_except(&[]);
     leader.apply_due_commands();
@@ -82,7 +86,9 @@ fn one_of_two_hosts_is_rebuilt_on_the_other_and_regains_its_share_in_one_plan() 
         leader.send_reports_except(&lost);
         for &(id, stream) in &streams {
             let report = build_empty_report(&machine.get_map(), id);
-            (leader.monitor).handle_report(&machine, id, stream, report, leader.now);
+            leader
+                .monitor
+                .handle_report(&machine, id, stream, report, leader.now);
         }
         leader.apply_due_commands();
     }

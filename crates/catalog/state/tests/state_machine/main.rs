@@ -20,6 +20,7 @@ mod large_deletions;
 mod lifecycle;
 mod locks;
 mod lost_hosts;
+mod lost_locks;
 mod map_changes;
 mod model;
 mod monitor;

@@ -1,7 +1,8 @@
 //! What apply does with the leader's decisions, whichever release made them.
 
 use crate::harness::*;
-use coravel_catalog_state::{InternalCommand, Limits, MapChange, Monitor};
+use coravel_catalog_controller::Monitor;
+use coravel_catalog_state::{InternalCommand, Limits, MapChange};
 use coravel_protocol::command::*;
 use coravel_types::*;
 use std::sync::Arc;

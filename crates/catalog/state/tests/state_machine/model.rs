@@ -145,7 +145,9 @@ impl Model {
         for (key, state) in &self.keys {
             if let (Some(rest), Some(manifest)) = (key.strip_prefix(&range.prefix), &state.manifest)
             {
-                match (range.delimiter.as_ref())
+                match range
+                    .delimiter
+                    .as_ref()
                     .and_then(|text| Some((rest.split_once(text)?.0, text)))
                 {
                     Some((head, text)) => {

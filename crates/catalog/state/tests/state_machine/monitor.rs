@@ -2,9 +2,8 @@
 
 use crate::fixture::*;
 use crate::harness::*;
-use coravel_catalog_state::{
-    ClusterHealth, InternalCommand, Monitor, MonitorConfig, ReportStreamId,
-};
+use coravel_catalog_controller::{ClusterHealth, Monitor, MonitorConfig, ReportStreamId};
+use coravel_catalog_state::InternalCommand;
 use coravel_protocol::command::*;
 use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::query::Verdict;
@@ -105,7 +104,9 @@ impl Leader {
 
     pub fn count_groups(&self, node: NodeId) -> usize {
         let map = self.harness.machine.get_map();
-        (map.groups.iter().flatten())
+        map.groups
+            .iter()
+            .flatten()
             .filter(|assignment| assignment.owner == node)
             .count()
     }
@@ -392,7 +393,9 @@ fn down_nodes_of_a_restored_map_are_marked_out_if_their_operator_offers_groups()
         let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::STRICT_RECOVERY);
         leader.harness.apply_internal(command).unwrap();
         if is_restored {
-            (leader.harness).restore_backup(&leader.harness.export_snapshot(), 7);
+            leader
+                .harness
+                .restore_backup(&leader.harness.export_snapshot(), 7);
         }
         leader.start_new_term();
         let retired_nodes = [build_node_id(1, 0), build_node_id(1, 1)];
@@ -491,10 +494,10 @@ fn leases_expire_and_cleanup_ends() {
     let uncommitted = get_first_segment(&leader.harness.build_object(&[0]));
     leader.harness.put_object("a");
     for _ in 0..3 {
-        (leader
+        leader
             .harness
-            .apply_client(CALLER, leader.harness.writer.build_renewal()))
-        .unwrap();
+            .apply_client(CALLER, leader.harness.writer.build_renewal())
+            .unwrap();
         leader.apply_due_commands();
         leader.advance_time(config.lease_timeout);
         assert_eq!(leader.harness.get_verdict(uncommitted), Verdict::Retained);
@@ -607,7 +610,10 @@ fn elect_leader_beside_open_lease() -> (Leader, SegmentId) {
 /// Lets ten lease timeouts pass, in which only the gateway with `index` has an open lease.
 fn run_gateway(leader: &mut Leader, index: u32) {
     for _ in 0..10 {
-        (leader.harness.catalog).open_lease(GatewayId { index, ..GATEWAY });
+        leader
+            .harness
+            .catalog
+            .open_lease(GatewayId { index, ..GATEWAY });
         leader.apply_due_commands();
         leader.advance_time(MonitorConfig::default().lease_timeout);
     }
@@ -665,7 +671,9 @@ fn fill_nodes(leader: &mut Leader, fill_percent: u64) -> u64 {
     for node in (0..3).map(|index| build_node_id(0, index)) {
         register_with_capacity(harness, node, capacity_bytes);
     }
-    (harness.mutate_now(build_put("b", &object, Precondition::None))).unwrap();
+    harness
+        .mutate_now(build_put("b", &object, Precondition::None))
+        .unwrap();
     leader.send_reports_except(&[]);
     leader.apply_due_commands();
     capacity_bytes
@@ -680,10 +688,10 @@ fn revoke_filled_node(leader: &mut Leader, fill_percent: u64) -> u64 {
         max_fill_percent: Some(MonitorConfig::default().max_fill_percent),
         ..ClusterHealth::default()
     };
-    (leader
+    leader
         .harness
-        .apply_planned(Identity::Admin, &command, &health))
-    .unwrap();
+        .apply_planned(Identity::Admin, &command, &health)
+        .unwrap();
     capacity_bytes
 }
 
@@ -699,7 +707,7 @@ fn count_groups_of_revoked_nodes(leader: &Leader) -> usize {
     let map = leader.harness.machine.get_map();
     let assignments = map.groups.iter().flatten();
     assignments
-        .filter(|it| map.is_revoked(Identity::Node(it.owner)))
+        .filter(|assignment| map.is_revoked(Identity::Node(assignment.owner)))
         .count()
 }
 
@@ -735,10 +743,10 @@ fn groups_of_a_revoked_node_move_after_deletions_and_not_to_a_small_node() {
             has_problem,
             "{processes}"
         );
-        (leader
+        leader
             .harness
-            .mutate_now(build_delete("b", Precondition::None)))
-        .unwrap();
+            .mutate_now(build_delete("b", Precondition::None))
+            .unwrap();
     }
 }
 
@@ -746,7 +754,9 @@ fn groups_of_a_revoked_node_move_after_deletions_and_not_to_a_small_node() {
 fn build_disk_health(capacity_bytes: u64, used_percents: [u64; 2]) -> ClusterHealth {
     let nodes = (1..).map(|index| build_node_id(0, index));
     ClusterHealth {
-        used_bytes: (nodes.zip(used_percents.map(|it| capacity_bytes * it / 100))).collect(),
+        used_bytes: nodes
+            .zip(used_percents.map(|percent| capacity_bytes * percent / 100))
+            .collect(),
         max_fill_percent: Some(MonitorConfig::default().max_fill_percent),
         ..ClusterHealth::default()
     }
@@ -754,10 +764,10 @@ fn build_disk_health(capacity_bytes: u64, used_percents: [u64; 2]) -> ClusterHea
 
 fn apply_admin_with_health(leader: &Leader, command: AdminCommand, health: &ClusterHealth) {
     let command = Command::Administer(command);
-    (leader
+    leader
         .harness
-        .apply_planned(Identity::Admin, &command, health))
-    .unwrap();
+        .apply_planned(Identity::Admin, &command, health)
+        .unwrap();
 }
 
 #[test]
@@ -791,7 +801,9 @@ fn drain_counts_used_bytes() {
     let command = Command::Administer(AdminCommand::DrainNode { node });
     let drain_node = |used_percent| {
         let health = build_disk_health(capacity_bytes, [used_percent; 2]);
-        (leader.harness).apply_planned(Identity::Admin, &command, &health)
+        leader
+            .harness
+            .apply_planned(Identity::Admin, &command, &health)
     };
     assert_invalid(drain_node(80), "does not fit");
     drain_node(70).unwrap();
@@ -805,12 +817,17 @@ fn drain_does_not_count_released_projections_twice() {
         for recipient in [1, 2].map(|index| build_node_id(0, index)) {
             // An outdated or false report names the recipient's own groups, or absent ones.
             let owner = if is_released { node } else { recipient };
-            let groups = (0..GROUP_COUNT).filter(|&it| leader.harness.get_owner(it, 0) == owner);
-            let offers = groups.chain([u16::MAX]).map(|it| (GroupId(it), u64::MAX));
+            let groups =
+                (0..GROUP_COUNT).filter(|&group| leader.harness.get_owner(group, 0) == owner);
+            let offers = groups
+                .chain([u16::MAX])
+                .map(|group| (GroupId(group), u64::MAX));
             health.offered_bytes.insert(recipient, offers.collect());
         }
         let command = Command::Administer(AdminCommand::DrainNode { node });
-        let outcome = (leader.harness).apply_planned(Identity::Admin, &command, &health);
+        let outcome = leader
+            .harness
+            .apply_planned(Identity::Admin, &command, &health);
         assert_eq!(outcome.is_ok(), is_released, "{outcome:?}");
     }
 }
@@ -838,7 +855,9 @@ fn second_plan_counts_uncopied_groups_beside_deleted_data() {
     // Each group needs 15%, so only one fits.
     let capacity_bytes = fill_nodes(&mut leader, 30);
     let stream = leader.send_report(down, |_| {});
-    (leader.monitor).handle_stream_closed(down, stream, leader.now);
+    leader
+        .monitor
+        .handle_stream_closed(down, stream, leader.now);
     let send_report = |leader: &mut Leader, pending_percent| {
         leader.send_report(recipient, |report| {
             report.used_bytes = capacity_bytes * 70 / 100;
@@ -847,7 +866,9 @@ fn second_plan_counts_uncopied_groups_beside_deleted_data() {
         });
     };
     let count_groups_after_plan = |leader: &mut Leader| {
-        let health = (leader.monitor).summarize_nodes(&leader.harness.machine, leader.now);
+        let health = leader
+            .monitor
+            .summarize_nodes(&leader.harness.machine, leader.now);
         let command = AdminCommand::Revoke(Revocation::Identity(Identity::Node(node)));
         apply_admin_with_health(leader, command, &health);
         count_groups_of_revoked_nodes(leader)
@@ -876,7 +897,9 @@ fn drain_in_a_restored_catalog_counts_used_bytes() {
     let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::TICKETS_AND_LEASES);
     leader.harness.apply_internal(command).unwrap();
     let command = Command::Administer(AdminCommand::DrainNode { node });
-    let outcome = (leader.harness).apply_planned(Identity::Admin, &command, &health);
+    let outcome = leader
+        .harness
+        .apply_planned(Identity::Admin, &command, &health);
     assert_invalid(outcome, "the data does not fit");
 }
 
@@ -886,7 +909,10 @@ fn small_successor_gets_only_the_groups_that_fit() {
     let capacity_bytes = revoke_filled_node(&mut leader, 80);
     for index in 1..3 {
         let revocation = Revocation::Identity(Identity::Node(build_node_id(0, index)));
-        (leader.harness.apply_admin(AdminCommand::Revoke(revocation))).unwrap();
+        leader
+            .harness
+            .apply_admin(AdminCommand::Revoke(revocation))
+            .unwrap();
     }
     register_with_capacity(&leader.harness, build_node_id(0, 3), capacity_bytes);
     assert_eq!(count_groups_of_revoked_nodes(&leader), 4);
@@ -914,7 +940,10 @@ fn each_successor_gets_the_groups_of_one_revoked_node() {
     let mut leader = Leader::new();
     let capacity_bytes = revoke_filled_node(&mut leader, 88);
     let revocation = Revocation::Identity(Identity::Node(build_node_id(0, 1)));
-    (leader.harness.apply_admin(AdminCommand::Revoke(revocation))).unwrap();
+    leader
+        .harness
+        .apply_admin(AdminCommand::Revoke(revocation))
+        .unwrap();
     for (index, expected_count) in [(3, 2), (4, 0)] {
         register_with_capacity(&leader.harness, build_node_id(0, index), capacity_bytes);
         assert_eq!(count_groups_of_revoked_nodes(&leader), expected_count);
@@ -928,7 +957,10 @@ fn equal_successors_get_all_groups_although_their_estimate_exceeds_the_capacity(
         let capacity_bytes = revoke_filled_node(&mut leader, 99);
         for index in 1..revoked_count {
             let revocation = Revocation::Identity(Identity::Node(build_node_id(0, index)));
-            (leader.harness.apply_admin(AdminCommand::Revoke(revocation))).unwrap();
+            leader
+                .harness
+                .apply_admin(AdminCommand::Revoke(revocation))
+                .unwrap();
         }
         for index in 3..3 + revoked_count {
             register_with_capacity(&leader.harness, build_node_id(0, index), capacity_bytes);

@@ -23,11 +23,19 @@ fn record_maps() -> Vec<Arc<ClusterMap>> {
     };
     let steps: [&dyn Fn(); _] = [
         &|| harness.register_node(added, registration.clone()),
-        &|| (harness.apply_admin(AdminCommand::DrainNode { node: drained })).unwrap(),
+        &|| {
+            harness
+                .apply_admin(AdminCommand::DrainNode { node: drained })
+                .unwrap()
+        },
         &|| run_monitor(&harness, &[]),
         &|| harness.add_operator(6, None, 3),
         &|| harness.replace_operator(1, 6, 1).unwrap(),
-        &|| (harness.apply_admin(AdminCommand::Revoke(revocation))).unwrap(),
+        &|| {
+            harness
+                .apply_admin(AdminCommand::Revoke(revocation))
+                .unwrap()
+        },
         &|| run_monitor(&harness, &[]),
     ];
     let mut maps = vec![harness.machine.get_map()];
@@ -55,7 +63,8 @@ fn node_map_has_exactly_the_stored_groups_and_those_of_which_the_node_was_a_sour
             for (index, map) in maps.iter().enumerate() {
                 expected_groups.extend(map.list_groups().map(|(group, _)| group).filter(
                     |&group| {
-                        (Slot::ALL.iter())
+                        Slot::ALL
+                            .iter()
                             .any(|&slot| map.list_sources(group, slot).any(|id| id == node))
                     },
                 ));
@@ -94,7 +103,9 @@ fn first_map_of_an_empty_node_has_the_groups_of_which_it_is_an_owner_or_a_previo
     for map in maps {
         for &node in map.nodes.keys() {
             let is_source = |&group: &GroupId| {
-                (Slot::ALL.iter()).any(|&slot| map.list_sources(group, slot).any(|id| id == node))
+                Slot::ALL
+                    .iter()
+                    .any(|&slot| map.list_sources(group, slot).any(|id| id == node))
             };
             let expected_groups = map.list_groups().map(|(group, _)| group).filter(is_source);
             let node_map = NodeMapFilter::new(node, GroupSet::default()).build_map(&map);

@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use crate::harness::*;
 use bytes::Bytes;
-use coravel_catalog_state::{InternalCommand, Release};
+use coravel_catalog_state::{InternalCommand, OwnerRelease};
 use coravel_protocol::command::*;
 use coravel_protocol::query::*;
 use coravel_types::*;
@@ -20,7 +20,9 @@ fn only_current_owners_with_current_disks_count_toward_the_quorum() {
             harness.register_node(list[0].node, registration);
         },
         |harness, list| {
-            (harness.apply_admin(AdminCommand::DrainNode { node: list[0].node })).unwrap()
+            harness
+                .apply_admin(AdminCommand::DrainNode { node: list[0].node })
+                .unwrap()
         },
         |harness, _| {
             let revocation = Revocation::Operator(OperatorId(0));
@@ -35,7 +37,9 @@ fn only_current_owners_with_current_disks_count_toward_the_quorum() {
         for object in &mut objects {
             object.acknowledgements[0].truncate(5);
         }
-        (harness.mutate_now(build_put("a", &objects[0], Precondition::None))).unwrap();
+        harness
+            .mutate_now(build_put("a", &objects[0], Precondition::None))
+            .unwrap();
         change(&harness, &mut objects[1].acknowledgements[0]);
         let segment = get_first_segment(&objects[1]);
         assert_eq!(
@@ -54,13 +58,15 @@ fn acknowledgement_from_before_a_release_does_not_count() {
     let mut object = harness.build_object(&[0]);
     object.acknowledgements[0].truncate(5);
     harness.replace_operator(0, 6, 0).unwrap();
-    let release = Release {
+    let release = OwnerRelease {
         group: GroupId(0),
         owner: build_node_id(6, 0),
         epoch: harness.machine.get_position().index,
         disk_incarnation: DiskIncarnation(1),
     };
-    (harness.apply_internal(InternalCommand::ReleasePreviousOwners(vec![release]))).unwrap();
+    harness
+        .apply_internal(InternalCommand::ReleasePreviousOwners(vec![release]))
+        .unwrap();
     harness.replace_operator(6, 0, 0).unwrap();
     let outcome = harness.mutate_from(start, build_put("a", &object, Precondition::None));
     assert!(matches!(
@@ -87,8 +93,9 @@ fn retry_returns_the_recorded_outcome_until_the_lease_closes() {
     let mut harness = Harness::new();
     harness.put_object("a");
     let (start, object) = (harness.machine.get_position(), harness.build_object(&[0]));
-    let refused =
-        (harness.writer).build_mutation(start, build_put("a", &object, Precondition::Absent));
+    let refused = harness
+        .writer
+        .build_mutation(start, build_put("a", &object, Precondition::Absent));
     assert_eq!(
         harness.apply_client(CALLER, refused.clone()),
         Err(Refusal::PreconditionFailed)
@@ -121,10 +128,14 @@ fn stalled_put_does_not_undo_a_later_delete() {
         index: 1,
         ..GATEWAY
     });
-    (harness.apply_operation(&mut other, build_delete("a", Precondition::None))).unwrap();
+    harness
+        .apply_operation(&mut other, build_delete("a", Precondition::None))
+        .unwrap();
     harness.close_lease(&other);
     harness.trim_tables();
-    (harness.mutate_from(start, build_put("a", &object, Precondition::None))).unwrap();
+    harness
+        .mutate_from(start, build_put("a", &object, Precondition::None))
+        .unwrap();
     assert_eq!(
         harness.get_verdict(get_first_segment(&object)),
         Verdict::Retained
@@ -225,9 +236,11 @@ fn settings_compare_revisions_and_end_with_their_bucket() {
         name: "cors".into(),
     });
     let get_setting = |harness: &Harness, name: &SettingName| {
-        harness
-            .run_query(CALLER, GetSetting { name: name.clone() })
-            .unwrap()
+        let setting = harness.run_query(CALLER, GetSetting { name: name.clone() });
+        let digest = harness.run_query(CALLER, GetSettingDigest { name: name.clone() });
+        let setting = setting.unwrap();
+        assert_eq!(digest, Ok(setting.as_ref().map(Setting::compute_digest)));
+        setting
     };
     for name in &names {
         let build_set = |expected_revision| Operation::SetSetting {
@@ -248,11 +261,12 @@ fn settings_compare_revisions_and_end_with_their_bucket() {
             bucket: BUCKET.into(),
         })
         .unwrap();
-    (harness.mutate_now(Operation::CreateBucket {
-        bucket: BUCKET.into(),
-        created_unix_ms: 0,
-    }))
-    .unwrap();
+    harness
+        .mutate_now(Operation::CreateBucket {
+            bucket: BUCKET.into(),
+            created_unix_ms: 0,
+        })
+        .unwrap();
     assert_eq!(
         names.map(|name| get_setting(&harness, &name).is_some()),
         [true, false]
@@ -265,7 +279,9 @@ fn samples_reach_every_segment() {
     let mut unsampled = std::collections::BTreeSet::new();
     for key in 0..40 {
         let object = harness.build_object(&[0, 1]);
-        (harness.mutate_now(build_put(&key.to_string(), &object, Precondition::None))).unwrap();
+        harness
+            .mutate_now(build_put(&key.to_string(), &object, Precondition::None))
+            .unwrap();
         unsampled.extend(list_segments(&object.manifest));
     }
     for seed in 0..200 {

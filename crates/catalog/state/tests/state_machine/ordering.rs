@@ -608,12 +608,13 @@ fn date_of_tags_does_not_refuse_a_replacement_that_keeps_them() {
             .run_query(CALLER, build_lookup("a"))
             .unwrap()
             .tags_revision;
-        let precondition = match keeps_tags {
-            true => Precondition::Unmodified {
+        let precondition = if keeps_tags {
+            Precondition::Unmodified {
                 version,
                 tags_revision,
-            },
-            false => Precondition::Version(version),
+            }
+        } else {
+            Precondition::Version(version)
         };
         let copy = build_put("a", &harness.build_object(&[0]), precondition);
         assert_eq!(mutate_signed(&mut harness, 1, unix_s, copy), expected);
@@ -691,9 +692,13 @@ fn check_signed_date_from_level_6(prepare: impl Fn(&mut Harness) -> (Operation, 
 fn queued_mutation_discards_no_part_that_its_signer_signed_later() {
     for case_index in 0..4 {
         check_signed_date_from_level_6(|harness| {
-            (harness.mutate_now(build_create_upload("a", UPLOAD))).unwrap();
+            harness
+                .mutate_now(build_create_upload("a", UPLOAD))
+                .unwrap();
             let parts = [1, 2, 2].map(|number| (number, harness.build_object(&[0])));
-            (harness.mutate_now(build_put_part("a", UPLOAD, &parts[0]))).unwrap();
+            harness
+                .mutate_now(build_put_part("a", UPLOAD, &parts[0]))
+                .unwrap();
             let operations = [
                 build_put_part("a", UPLOAD, &parts[1]),
                 Operation::AbortUpload {
@@ -714,7 +719,9 @@ fn queued_mutation_discards_no_part_that_its_signer_signed_later() {
 #[test]
 fn date_of_a_part_outlasts_another_signer_and_refuses_no_completion_that_keeps_it() {
     let mut harness = Harness::with_level(FeatureLevel::STRICT_RESTORE);
-    (harness.mutate_now(build_create_upload("a", UPLOAD))).unwrap();
+    harness
+        .mutate_now(build_create_upload("a", UPLOAD))
+        .unwrap();
     let parts = [1; 3].map(|number| (number, harness.build_object(&[0])));
     let outcomes = [(0, 1, 100), (1, 2, 100), (2, 1, 90)].map(|(index, signer, unix_s)| {
         let operation = build_put_part("a", UPLOAD, &parts[index]);

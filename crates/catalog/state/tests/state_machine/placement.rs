@@ -2,7 +2,8 @@
 
 use crate::fixture::*;
 use crate::harness::*;
-use coravel_catalog_state::{ClusterHealth, InternalCommand, Monitor, MonitorConfig};
+use coravel_catalog_controller::{ClusterHealth, Monitor, MonitorConfig};
+use coravel_catalog_state::InternalCommand;
 use coravel_protocol::command::{AdminCommand, Command, Precondition};
 use coravel_protocol::status::NodeReport;
 use coravel_types::*;
@@ -34,7 +35,8 @@ fn list_moves(older: &ClusterMap, newer: &ClusterMap) -> Vec<(NodeId, NodeId)> {
         .iter()
         .flatten()
         .zip(newer.groups.iter().flatten());
-    (pairs.filter(|(old, new)| old != new))
+    pairs
+        .filter(|(old, new)| old != new)
         .map(|(old, new)| (old.owner, new.owner))
         .collect()
 }
@@ -286,7 +288,9 @@ fn repeated_replacement_keeps_every_source_until_it_is_revoked() {
         )
     };
     assert_eq!(list_sources(), expected_sources);
-    (harness.apply_admin(AdminCommand::Revoke(Revocation::Operator(OperatorId(6))))).unwrap();
+    harness
+        .apply_admin(AdminCommand::Revoke(Revocation::Operator(OperatorId(6))))
+        .unwrap();
     expected_sources.remove(2);
     assert_eq!(list_sources(), expected_sources);
 }
@@ -353,7 +357,9 @@ fn build_filled_catalog(is_restored: bool) -> Harness {
     let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::STRICT_RECOVERY);
     harness.apply_internal(command).unwrap();
     let object = harness.build_object(&Vec::from_iter(0..40));
-    (harness.mutate_now(build_put("a", &object, Precondition::None))).unwrap();
+    harness
+        .mutate_now(build_put("a", &object, Precondition::None))
+        .unwrap();
     if is_restored {
         harness.restore_backup(&harness.export_snapshot(), 7);
     }
@@ -385,8 +391,9 @@ fn run_monitor_with_reports(
     while now < start + 2 * config.mark_in_delay {
         let map = machine.get_map();
         for &node in map.nodes.keys().filter(|node| !down_nodes.contains(node)) {
-            let stream =
-                *(streams.entry(node)).or_insert_with(|| monitor.handle_stream_opened(node, now));
+            let stream = *streams
+                .entry(node)
+                .or_insert_with(|| monitor.handle_stream_opened(node, now));
             let mut report = build_report(&map, node, machine.get_position().index);
             edit_report(node, &mut report);
             monitor.handle_report(machine, node, stream, report, now);
@@ -416,7 +423,7 @@ fn assert_stores_no_group(harness: &Harness, node: NodeId) {
     let map = harness.machine.get_map();
     let slot = map.get_grant(node.operator).unwrap().slot;
     for (group, _) in map.list_groups() {
-        let is_source = map.list_sources(group, slot).any(|it| it == node);
+        let is_source = map.list_sources(group, slot).any(|source| source == node);
         assert!(!is_source, "node {node} stores {group:?}");
     }
 }
@@ -472,7 +479,9 @@ fn holder_gets_a_partly_stored_group_only_if_the_rest_fits() {
         let (mut harness, holder) = (build_filled_catalog(true), build_node_id(0, 1));
         harness.rotate_lease();
         let object = harness.build_object(&Vec::from_iter(0..40));
-        (harness.mutate_now(build_put("b", &object, Precondition::None))).unwrap();
+        harness
+            .mutate_now(build_put("b", &object, Precondition::None))
+            .unwrap();
         add_empty_node(&harness, holder, "new");
         let group = list_owned_groups(&harness, build_node_id(0, 0), 0)[0];
         let command = Command::RegisterNode(Box::new(NodeRegistration {
@@ -484,7 +493,9 @@ fn holder_gets_a_partly_stored_group_only_if_the_rest_fits() {
             used_bytes: [(holder, used_bytes)].into(),
             ..ClusterHealth::default()
         };
-        (harness.apply_planned(Identity::Node(holder), &command, &health)).unwrap();
+        harness
+            .apply_planned(Identity::Node(holder), &command, &health)
+            .unwrap();
         assert_eq!(
             list_owned_groups(&harness, holder, 0).len(),
             20 + expected_count,
@@ -498,12 +509,16 @@ fn outdated_segment_count_moves_no_group_to_a_full_holder() {
     for is_restored in [true, false] {
         let (mut harness, holder) = (build_filled_catalog(is_restored), build_node_id(0, 1));
         register_holder(&harness, holder, "new", &[]);
-        (harness.apply_admin(AdminCommand::DrainNode { node: holder })).unwrap();
+        harness
+            .apply_admin(AdminCommand::DrainNode { node: holder })
+            .unwrap();
         run_monitor(&harness, &[]);
         assert_stores_no_group(&harness, holder);
         harness.rotate_lease();
         let object = harness.build_object(&Vec::from_iter(0..40));
-        (harness.mutate_now(build_put("a", &object, Precondition::None))).unwrap();
+        harness
+            .mutate_now(build_put("a", &object, Precondition::None))
+            .unwrap();
         let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::TICKETS_AND_LEASES);
         harness.apply_internal(command).unwrap();
         // The overwrite has deleted every segment that the holder counts.
@@ -515,7 +530,9 @@ fn outdated_segment_count_moves_no_group_to_a_full_holder() {
             ..ClusterHealth::default()
         };
         let command = Command::Administer(AdminCommand::MarkNodeIn { node: holder });
-        (harness.apply_planned(Identity::Admin, &command, &health)).unwrap();
+        harness
+            .apply_planned(Identity::Admin, &command, &health)
+            .unwrap();
         let count_groups = || list_owned_groups(&harness, holder, 0).len();
         assert_eq!(count_groups(), 0, "is_restored={is_restored}");
         run_monitor_with_reports(&harness, &[], |node, report| {
@@ -535,7 +552,9 @@ fn drained_holder_keeps_other_slots_off_its_host() {
     let harness = build_filled_catalog(true);
     let [holder, other] = [0, 1].map(|operator| build_node_id(operator, 1));
     register_holder(&harness, holder, "shared", &[]);
-    (harness.apply_admin(AdminCommand::DrainNode { node: holder })).unwrap();
+    harness
+        .apply_admin(AdminCommand::DrainNode { node: holder })
+        .unwrap();
     register_holder(&harness, holder, "shared", &Vec::from_iter(0..100));
     add_empty_node(&harness, other, "shared");
     assert_stores_no_group(&harness, other);
@@ -571,7 +590,9 @@ fn build_catalog_with_drained_nodes() -> (Harness, [NodeId; 2]) {
     harness.add_operator(6, None, 3);
     let nodes = [1, 2].map(|index| build_node_id(6, index));
     for node in nodes {
-        (harness.apply_admin(AdminCommand::DrainNode { node })).unwrap();
+        harness
+            .apply_admin(AdminCommand::DrainNode { node })
+            .unwrap();
     }
     harness.replace_operator(0, 6, 0).unwrap();
     (harness, nodes)
@@ -582,7 +603,9 @@ fn nodes_that_are_marked_in_get_the_groups_that_they_store() {
     let (harness, nodes) = build_catalog_with_drained_nodes();
     for (node, expected) in nodes.into_iter().zip([0..13, 13..26].map(Vec::from_iter)) {
         register_holder(&harness, node, &build_registration(node).host, &expected);
-        (harness.apply_admin(AdminCommand::MarkNodeIn { node })).unwrap();
+        harness
+            .apply_admin(AdminCommand::MarkNodeIn { node })
+            .unwrap();
         assert_eq!(list_owned_groups(&harness, node, 0), expected);
     }
 }
@@ -590,7 +613,9 @@ fn nodes_that_are_marked_in_get_the_groups_that_they_store() {
 #[test]
 fn mark_in_before_the_registration_assigns_the_stored_groups() {
     let (harness, [node, _]) = build_catalog_with_drained_nodes();
-    (harness.apply_admin(AdminCommand::MarkNodeIn { node })).unwrap();
+    harness
+        .apply_admin(AdminCommand::MarkNodeIn { node })
+        .unwrap();
     let expected = Vec::from_iter(0..20);
     register_holder(&harness, node, &build_registration(node).host, &expected);
     let groups = list_owned_groups(&harness, node, 0);
@@ -619,7 +644,9 @@ fn partly_stored_group_keeps_its_other_slots_off_the_host() {
     harness.rotate_lease();
     for key in ["b", "c"] {
         let object = harness.build_object(&Vec::from_iter(0..40));
-        (harness.mutate_now(build_put(key, &object, Precondition::None))).unwrap();
+        harness
+            .mutate_now(build_put(key, &object, Precondition::None))
+            .unwrap();
     }
     let [holder, other] = [0, 1].map(|operator| build_node_id(operator, 1));
     register_holder(&harness, holder, "shared", &Vec::from_iter(0..40));
@@ -635,7 +662,9 @@ fn revocation_before_the_registration_assigns_the_stored_groups() {
     add_empty_node(&harness, node, "new");
     let groups = list_owned_groups(&harness, node, 0);
     let revocation = Revocation::Identity(Identity::Node(node));
-    (harness.apply_admin(AdminCommand::Revoke(revocation))).unwrap();
+    harness
+        .apply_admin(AdminCommand::Revoke(revocation))
+        .unwrap();
     register_holder(&harness, holder, "new", &groups);
     for group in groups {
         assert_eq!(harness.get_owner(group, 0), holder);
@@ -653,7 +682,9 @@ fn node_with_few_stored_groups_gets_its_share_when_it_is_marked_in() {
             &build_registration(node).host,
             &stored_groups,
         );
-        (harness.apply_admin(AdminCommand::MarkNodeIn { node })).unwrap();
+        harness
+            .apply_admin(AdminCommand::MarkNodeIn { node })
+            .unwrap();
         run_monitor(&harness, &[]);
         let groups = list_owned_groups(&harness, node, 0);
         assert_eq!(groups.len(), expected_count);
@@ -687,7 +718,9 @@ fn restored_catalog_copies_data_only_to_a_node_that_stays_healthy() {
 fn joining_holder_gets_empty_groups_without_a_delay() {
     let (mut harness, node) = (build_filled_catalog(true), build_node_id(0, 1));
     harness.rotate_lease();
-    (harness.mutate_now(build_delete("a", Precondition::None))).unwrap();
+    harness
+        .mutate_now(build_delete("a", Precondition::None))
+        .unwrap();
     harness.put_object("b");
     register_holder(&harness, node, "new", &[0]);
     assert_eq!(list_owned_groups(&harness, node, 0).len(), 20);
@@ -712,7 +745,9 @@ fn owner_in_the_backup_leaves_the_host_of_a_holder_once_a_sibling_is_up() {
         unavailable_nodes: [sibling].into(),
         ..ClusterHealth::default()
     };
-    (harness.apply_planned(Identity::Node(holder), &command, &health)).unwrap();
+    harness
+        .apply_planned(Identity::Node(holder), &command, &health)
+        .unwrap();
     assert_eq!(harness.get_owner(group, 1), owner);
     run_monitor(&harness, &[]);
     assert_eq!(harness.get_owner(group, 1), sibling);
@@ -729,7 +764,9 @@ fn revocation_moves_no_group_to_a_node_that_is_down() {
     let health = monitor.summarize_nodes(machine, now);
     let revocation = Revocation::Identity(Identity::Node(revoked));
     let command = Command::Administer(AdminCommand::Revoke(revocation));
-    (harness.apply_planned(Identity::Admin, &command, &health)).unwrap();
+    harness
+        .apply_planned(Identity::Admin, &command, &health)
+        .unwrap();
     let expected = [(down, 20), (available, 40)].into();
     assert_eq!(count_groups(&machine.get_map(), 0), expected);
 }
@@ -744,7 +781,9 @@ fn node_that_was_down_during_a_revocation_gets_its_share_once_it_is_healthy() {
     };
     let revocation = Revocation::Identity(Identity::Node(revoked));
     let command = Command::Administer(AdminCommand::Revoke(revocation));
-    (harness.apply_planned(Identity::Admin, &command, &health)).unwrap();
+    harness
+        .apply_planned(Identity::Admin, &command, &health)
+        .unwrap();
     for (down_nodes, counts) in [(&[revoked, down][..], [20, 40]), (&[revoked], [30, 30])] {
         run_monitor(&harness, down_nodes);
         let expected = BTreeMap::from_iter([down, available].into_iter().zip(counts));

@@ -20,7 +20,9 @@ impl Leader {
     }
 
     pub fn list_owners(&self, group: u16, slots: &[usize]) -> Vec<NodeId> {
-        let owners = slots.iter().map(|&it| self.harness.get_owner(group, it));
+        let owners = slots
+            .iter()
+            .map(|&slot| self.harness.get_owner(group, slot));
         owners.collect()
     }
 
@@ -39,10 +41,10 @@ impl Leader {
         let mut next_cursor = Some(AffectedObjectCursor::default());
         while let Some(cursor) = next_cursor {
             let machine = &self.harness.machine;
-            let page = (self
+            let page = self
                 .monitor
-                .list_affected_objects(machine, cursor, self.now))
-            .unwrap();
+                .list_affected_objects(machine, cursor, self.now)
+                .unwrap();
             keys.extend(page.objects.into_iter().map(|object| object.key));
             (next_cursor, page_count) = (page.next_cursor, page_count + 1);
         }
@@ -115,13 +117,18 @@ fn counts_and_list_equal_the_contents_of_the_reachable_disks() {
             for (id, acknowledgements) in
                 list_segments(&object.manifest).zip(&object.acknowledgements)
             {
-                let holders: BTreeSet<_> = acknowledgements.iter().map(|it| it.node).collect();
+                let holders: BTreeSet<_> = acknowledgements
+                    .iter()
+                    .map(|acknowledgement| acknowledgement.node)
+                    .collect();
                 segments.push((key.clone(), id, index, holders));
             }
         }
         for &node in leader.harness.machine.get_map().nodes.keys() {
             if random.random_bool(0.2) {
-                segments.iter_mut().for_each(|it| _ = it.3.remove(&node));
+                segments
+                    .iter_mut()
+                    .for_each(|segment| _ = segment.3.remove(&node));
                 continue;
             }
             let listed_through = CommitIndex(first_index + random.random_range(0..=30));
@@ -154,9 +161,9 @@ fn counts_and_list_equal_the_contents_of_the_reachable_disks() {
         let mut expected_counts = [0; SLOT_COUNT + 1];
         segments
             .iter()
-            .for_each(|it| expected_counts[it.3.len()] += 1);
-        segments.retain(|it| it.3.len() < ROW_COUNT);
-        let expected_keys: BTreeSet<_> = segments.iter().map(|it| it.0.clone()).collect();
+            .for_each(|segment| expected_counts[segment.3.len()] += 1);
+        segments.retain(|segment| segment.3.len() < ROW_COUNT);
+        let expected_keys: BTreeSet<_> = segments.iter().map(|segment| segment.0.clone()).collect();
         let status = leader.get_status();
         let counts = status.segments_by_reachable_projections;
         assert_eq!(counts, expected_counts, "seed={seed}");
@@ -205,7 +212,9 @@ fn list_spans_pages_and_names_each_object_and_upload_once() {
         leader.harness.mutate_now(operation).unwrap();
     }
     expected.push("upload".to_owned());
-    let down_nodes: Vec<_> = (0..9).map(|it| build_node_id(it / 3, it % 3)).collect();
+    let down_nodes: Vec<_> = (0..9)
+        .map(|index| build_node_id(index / 3, index % 3))
+        .collect();
     leader.stop_nodes(&down_nodes);
     let (keys, page_count) = leader.list_affected_keys();
     assert_eq!(keys, expected);
@@ -293,7 +302,9 @@ fn previous_owner_does_not_count_while_unnamed_repairs_of_its_successor_fail() {
     for (unrecoverable_count, expected) in [(0, &[][..]), (100, &["a"])] {
         let mut leader = Leader::new();
         leader.stop_nodes(&leader.list_owners(0, &[1, 2]));
-        leader.send_report(leader.harness.get_owner(0, 0), |it| it.used_bytes = 1000);
+        leader.send_report(leader.harness.get_owner(0, 0), |report| {
+            report.used_bytes = 1000
+        });
         start_replacement(&mut leader, 0, unrecoverable_count);
         assert_eq!(leader.list_affected_keys().0, expected);
         assert_eq!(leader.get_status().readable, expected.is_empty());
@@ -336,7 +347,7 @@ fn send_check(leader: &mut Leader, node: NodeId, lost_index: Option<CommitIndex>
         group: GroupId(0),
         epoch: map.get_assignment(GroupId(0), Slot::ALL[0]).unwrap().epoch,
         listed_through,
-        complete_through: lost_index.map_or(listed_through, |it| CommitIndex(it.0 - 1)),
+        complete_through: lost_index.map_or(listed_through, |index| CommitIndex(index.0 - 1)),
         lost_range: lost_index.map(|index| (index, index)),
     };
     leader.send_report(node, |report| {

@@ -25,10 +25,14 @@ fn run_rebuild(slow_percent: u64, capacity_group_count: u64) -> Rebuild {
     let mut harness = Harness::with_size(1, GROUP_COUNT.into());
     let groups = Vec::from_iter(0..GROUP_COUNT);
     let object =
-        (harness.writer).build_manifest(&harness.catalog.machine.get_map(), &groups, 16 << 20);
+        harness
+            .writer
+            .build_manifest(&harness.catalog.machine.get_map(), &groups, 16 << 20);
     let geometry = object.manifest.segments[0].descriptor.geometry;
     let group_bytes = geometry.get_projection_size(Slot::ALL[0]) as u64;
-    (harness.mutate_now(build_put("b", &object, Precondition::None))).unwrap();
+    harness
+        .mutate_now(build_put("b", &object, Precondition::None))
+        .unwrap();
     harness.add_operator(6, None, 0);
     let targets = Vec::from_iter((0..TARGET_COUNT).map(|index| build_node_id(6, index)));
     for &node in &targets {
@@ -73,7 +77,9 @@ fn run_rebuild(slow_percent: u64, capacity_group_count: u64) -> Rebuild {
             }
             report.repair.bytes_per_second = step_bytes / STEP.as_secs();
             total_bytes += report.repair.pending_bytes;
-            (leader.monitor).handle_report(&machine, node, stream, report, leader.now);
+            leader
+                .monitor
+                .handle_report(&machine, node, stream, report, leader.now);
         }
         leader.apply_due_commands();
         if total_bytes == 0 {

@@ -35,7 +35,7 @@ fn report_problems(leader: &Leader, process: Identity, problem_count: usize) {
         problems: vec![format!("problem of {process}"); problem_count],
     };
     for command in [
-        Command::RegisterSoftware(Software::get_own()),
+        Command::RegisterSoftware(SoftwareVersion::get_own()),
         Command::ReportHealth(health),
     ] {
         leader.harness.apply_client(process, command).unwrap();

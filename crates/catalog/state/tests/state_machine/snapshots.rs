@@ -2,18 +2,22 @@
 
 use crate::fixture::*;
 use crate::harness::*;
-use coravel_catalog_state::{Durability, LogCommand, StateError, StateMachine};
+use coravel_catalog_controller::plan_command;
+use coravel_catalog_state::{
+    Durability, InternalCommand, LogCommand, StateError, StateHash, StateMachine,
+};
 use coravel_fuzzing::generate_mutants;
 use coravel_protocol::command::*;
+use rand::{Rng, SeedableRng, rngs::StdRng};
 
 #[test]
 fn crash_keeps_the_last_durable_batch_with_its_raft_metadata() {
     let mut harness = Harness::new();
     harness.put_object("durable");
-    (harness
+    harness
         .machine
-        .apply_batch(&[], b"flushed", Durability::Immediate))
-    .unwrap();
+        .apply_batch(&[], b"flushed", Durability::Immediate)
+        .unwrap();
     let position = harness.machine.get_position();
     harness.put_object("deferred");
     std::fs::copy(harness.get_path("catalog"), harness.get_path("crashed")).unwrap();
@@ -125,18 +129,20 @@ fn state_does_not_depend_on_batch_boundaries() {
             let node = build_node_id(0, number.into());
             let register = Command::RegisterNode(Box::new(build_registration(node)));
             let caller = coravel_types::Identity::Node(node);
-            let plan = (leader.machine).plan_command(caller, &register, &Default::default());
+            let plan = plan_command(&leader.machine, caller, &register, &Default::default());
             let mutation = LogCommand::Client {
                 caller: CALLER,
                 command: harness.writer.build_mutation(start, put),
                 unix_ms: 1,
             };
-            let change = (plan.unwrap().unwrap()).map(|command| LogCommand::Internal {
+            let change = plan.unwrap().unwrap().map(|command| LogCommand::Internal {
                 command,
                 unix_ms: 1,
             });
             let entry = Vec::from_iter([mutation].into_iter().chain(change));
-            let outcomes = (leader.machine).apply_batch(&entry, b"", Durability::Deferred);
+            let outcomes = leader
+                .machine
+                .apply_batch(&entry, b"", Durability::Deferred);
             assert!(outcomes.unwrap().iter().skip(1).all(Result::is_ok));
             commands.extend(entry);
             start.index.0 += 1;
@@ -152,13 +158,80 @@ fn state_does_not_depend_on_batch_boundaries() {
     assert_eq!(export_after_batches(1), export_after_batches(33));
 }
 
+/// Returns overwrites, deletions, refused mutations and cleanups, which `harness` has applied singly,
+/// each with its outcome and state hash.
+fn apply_random_commands(
+    harness: &mut Harness,
+    random: &mut StdRng,
+) -> Vec<(LogCommand, Outcome, StateHash)> {
+    let apply_command = |unix_ms| {
+        let key = random.random_range(0..12).to_string();
+        let start = harness.machine.get_position();
+        let object = harness.build_object(&[random.random_range(0..GROUP_COUNT)]);
+        let mut build_mutation = |operation| LogCommand::Client {
+            caller: CALLER,
+            command: harness.writer.build_mutation(start, operation),
+            unix_ms,
+        };
+        let build_cleanup = |command| LogCommand::Internal { command, unix_ms };
+        let through_unix_ms = unix_ms - 10;
+        let command = match random.random_range(0..10) {
+            0..4 => build_mutation(build_put(&key, &object, Precondition::None)),
+            4..6 => build_mutation(build_put(&key, &object, Precondition::Absent)),
+            6..8 => build_mutation(build_delete(&key, Precondition::None)),
+            8 => build_cleanup(InternalCommand::EndGracePeriods { through_unix_ms }),
+            _ => build_cleanup(InternalCommand::Trim { through_unix_ms }),
+        };
+        let (machine, batch) = (&harness.machine, std::slice::from_ref(&command));
+        let outcomes = machine.apply_batch(batch, b"", Durability::Deferred);
+        machine.flush_buffer(Durability::Deferred).unwrap();
+        let outcome = outcomes.unwrap().remove(0);
+        (command, outcome, machine.get_state_hash().1)
+    };
+    Vec::from_iter((1_000_000..1_000_400).map(apply_command))
+}
+
+#[test]
+fn state_does_not_depend_on_concurrent_flushes_or_restarts() {
+    let mut random = StdRng::seed_from_u64(1);
+    let (mut expected, mut actual) = (Harness::new(), Harness::new());
+    let initial_snapshot = expected.export_snapshot();
+    let steps = apply_random_commands(&mut expected, &mut random);
+    assert!(steps.iter().any(|(_, outcome, _)| outcome.is_err()));
+    for max_batch_size in [1, 7, 60] {
+        let machine = &actual.machine;
+        machine.import_snapshot(&initial_snapshot[..]).unwrap();
+        for steps in steps.chunks(150) {
+            actual.reopen_database();
+            let machine = &actual.machine;
+            for batch in steps.chunks(random.random_range(1..=max_batch_size)) {
+                let commands = Vec::from_iter(batch.iter().map(|step| step.0.clone()));
+                let durability =
+                    [Durability::Deferred, Durability::Immediate][random.random_range(0..2)];
+                let flushes = random.random_bool(0.3);
+                let outcomes = std::thread::scope(|scope| {
+                    scope.spawn(|| flushes.then(|| machine.flush_buffer(durability).unwrap()));
+                    machine.apply_batch(&commands, b"", Durability::Deferred)
+                });
+                let expected_outcomes = batch.iter().map(|step| step.1.clone());
+                assert_eq!(outcomes.unwrap(), Vec::from_iter(expected_outcomes));
+                assert_eq!(machine.get_state_hash().1, batch.last().unwrap().2);
+                while machine.scrub_next_rows().unwrap().is_continue() {}
+            }
+        }
+        assert_eq!(actual.list_index(3), expected.list_index(3));
+        assert_eq!(actual.export_snapshot(), expected.export_snapshot());
+    }
+}
+
 #[test]
 fn deferred_batches_reuse_their_pages() {
     let mut harness = Harness::new();
     for _ in 0..2000 {
         harness.put_object("a");
+        harness.machine.flush_buffer(Durability::Deferred).unwrap();
     }
-    // Without reuse, each batch would add about ten pages of 4 KiB.
+    // Without reuse, each flush would add about ten pages of 4 KiB.
     let size = std::fs::metadata(harness.get_path("catalog"))
         .unwrap()
         .len();

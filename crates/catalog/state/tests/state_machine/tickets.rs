@@ -4,6 +4,7 @@ use crate::fixture::*;
 use crate::harness::*;
 use bytes::Bytes;
 use coravel_catalog_state::InternalCommand;
+use coravel_protocol::catalog::CatalogFailure;
 use coravel_protocol::command::*;
 use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::query::{GetSetting, LookupResponse};
@@ -134,7 +135,8 @@ impl Leader {
         let recorded = self
             .harness
             .machine
-            .build_acknowledgement(mutation.request_id);
+            .build_acknowledgement(mutation.request_id, mutation.order)
+            .unwrap();
         assert_eq!(recorded.unwrap().date_unix_ms, Some(get_date(&response)));
         response
     }
@@ -160,6 +162,30 @@ fn build_delete_bucket() -> Operation {
     Operation::DeleteBucket {
         bucket: BUCKET.into(),
     }
+}
+
+/// The leader reads a mutation's outcome after its commit, when later commands may have been applied.
+#[test]
+fn outcome_that_is_trimmed_before_the_acknowledgement_is_unknown() {
+    let mut leader = Leader::new();
+    let date_unix_ms = leader.harness.unix_ms + 5000;
+    leader.date_unix_ms = date_unix_ms;
+    let operation = leader.build_put();
+    let mutation = leader.build_mutation(1, 1, operation);
+    leader.apply_mutation(&mutation).unwrap();
+    let read_date = |harness: &Harness| {
+        let machine = &harness.machine;
+        let reply = machine.build_acknowledgement(mutation.request_id, mutation.order);
+        reply.unwrap().map(|reply| reply.date_unix_ms)
+    };
+    leader.harness.trim_tables();
+    assert_eq!(read_date(&leader.harness), Ok(Some(date_unix_ms)));
+    leader.harness.rotate_lease();
+    assert_eq!(read_date(&leader.harness), Ok(Some(date_unix_ms)));
+    leader.harness.trim_tables();
+    let reply = read_date(&leader.harness);
+    let is_unknown = matches!(reply, Err(CatalogFailure::OutcomeUnknown { .. }));
+    assert!(is_unknown, "reply={reply:?}");
 }
 
 type Builder = fn(&mut Leader) -> Operation;

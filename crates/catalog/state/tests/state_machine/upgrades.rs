@@ -9,7 +9,7 @@ use coravel_protocol::process::ProcessHealth;
 use coravel_types::*;
 
 fn register_software(harness: &Harness, caller: Identity, max_level: u32) -> Outcome {
-    let software = Software {
+    let software = SoftwareVersion {
         release: format!("0.{max_level}.0"),
         feature_levels: FeatureRange {
             min: FeatureLevel::INITIAL,
@@ -38,7 +38,9 @@ fn get_level(harness: &Harness) -> u32 {
 fn finalize_and_a_roll_back_exclude_each_other() {
     let mut harness = Harness::with_size(1, 6);
     register_software(&harness, CALLER, 2).unwrap();
-    let error = (harness.apply_client(Identity::Admin, build_finalize(2))).unwrap_err();
+    let error = harness
+        .apply_client(Identity::Admin, build_finalize(2))
+        .unwrap_err();
     assert!(
         error
             .to_string()
@@ -60,7 +62,9 @@ fn finalize_and_a_roll_back_exclude_each_other() {
     assert!(harness.apply_client(CALLER, build_finalize(2)).is_err());
     assert_eq!(get_level(&harness), 1);
     for min_level in [2, 2, 1] {
-        (harness.apply_client(Identity::Admin, build_finalize(min_level))).unwrap();
+        harness
+            .apply_client(Identity::Admin, build_finalize(min_level))
+            .unwrap();
         harness.reopen_database();
         assert_eq!(get_level(&harness), 2);
     }
@@ -76,7 +80,9 @@ fn replicas_set_the_target_of_an_outdated_command_and_nodes_do_not() {
     register_nodes(&harness, 999);
     for max_level in [1, 2] {
         register_software(&harness, Identity::Catalog(host), max_level).unwrap();
-        (harness.apply_client(Identity::Admin, build_finalize(1))).unwrap();
+        harness
+            .apply_client(Identity::Admin, build_finalize(1))
+            .unwrap();
         assert_eq!(get_level(&harness), max_level);
     }
 }
@@ -93,7 +99,9 @@ fn lost_level_returns_once_four_operators_report_it_and_every_process_supports_i
                 operator if operator < operator_count => 6,
                 _ => 1,
             };
-            leader.send_report(node, |it| it.max_feature_level = FeatureLevel(level));
+            leader.send_report(node, |report| {
+                report.max_feature_level = FeatureLevel(level)
+            });
         }
         leader.apply_due_commands();
         assert_eq!(get_level(&leader.harness), expected);
@@ -105,10 +113,10 @@ fn lost_level_waits_for_a_majority_of_replicas_and_for_no_process_that_is_down()
     let mut leader = Leader::new();
     let hosts = [0, 1, 2].map(CatalogHostId);
     let addresses = hosts.map(|host| (host, format!("host:{host}"))).into();
-    (leader
+    leader
         .harness
-        .apply_internal(InternalCommand::SetCatalogAddresses(addresses)))
-    .unwrap();
+        .apply_internal(InternalCommand::SetCatalogAddresses(addresses))
+        .unwrap();
     register_nodes(&leader.harness, 6);
     let (down_node, down_gateway) = (
         build_node_id(5, 0),
@@ -122,7 +130,7 @@ fn lost_level_waits_for_a_majority_of_replicas_and_for_no_process_that_is_down()
     }
     for &node in leader.harness.machine.get_map().nodes.keys() {
         if node != down_node {
-            leader.send_report(node, |it| it.max_feature_level = FeatureLevel(6));
+            leader.send_report(node, |report| report.max_feature_level = FeatureLevel(6));
         }
     }
     for (host, expected) in hosts.into_iter().zip([1, 6]) {
@@ -143,7 +151,9 @@ fn replica_stops_before_a_level_that_it_does_not_support() {
         command: build_finalize(level),
         unix_ms: 0,
     };
-    let result = (harness.machine).apply_batch(&[command], b"raft", Durability::Deferred);
+    let result = harness
+        .machine
+        .apply_batch(&[command], b"raft", Durability::Deferred);
     assert!(matches!(result, Err(StateError::UnsupportedLevel(_))));
     assert_eq!(
         (harness.machine.get_position(), get_level(&harness)),
@@ -165,14 +175,19 @@ fn health_needs_its_level_and_shows_problems_and_expired_certificates() {
         command: report.clone(),
         unix_ms: 0,
     };
-    let outcomes = (harness.machine).apply_batch(&[entry], b"raft", Durability::Deferred);
+    let outcomes = harness
+        .machine
+        .apply_batch(&[entry], b"raft", Durability::Deferred);
     assert_invalid(outcomes.unwrap().remove(0), "needs feature level 2");
     let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::HEALTH_REPORTS);
     harness.apply_internal(command).unwrap();
     for expected in ["a problem", "its certificate has expired"] {
         leader.harness.apply_client(CALLER, report.clone()).unwrap();
         let problems = leader.get_status().processes.problems;
-        let descriptions: Vec<_> = problems.iter().map(|it| &it.description).collect();
+        let descriptions: Vec<_> = problems
+            .iter()
+            .map(|problem| &problem.description)
+            .collect();
         assert_eq!(descriptions, [expected]);
         leader.harness.catalog.unix_ms += 11_000;
     }

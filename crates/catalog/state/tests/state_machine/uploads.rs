@@ -2,7 +2,8 @@
 
 use crate::fixture::*;
 use crate::harness::*;
-use coravel_catalog_state::{InternalCommand, Monitor, MonitorConfig};
+use coravel_catalog_controller::{Monitor, MonitorConfig};
+use coravel_catalog_state::InternalCommand;
 use coravel_protocol::command::*;
 use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::query::*;
@@ -62,10 +63,11 @@ fn completion_keeps_listed_parts_and_is_never_undone() {
         complete_upload(&mut harness, &parts[..1]),
         Err(Refusal::NoSuchUpload)
     );
-    (harness.apply_internal(InternalCommand::AbortUploads {
-        through_unix_ms: u64::MAX,
-    }))
-    .unwrap();
+    harness
+        .apply_internal(InternalCommand::AbortUploads {
+            through_unix_ms: u64::MAX,
+        })
+        .unwrap();
     assert_eq!(harness.lookup_object("a"), Ok(manifest));
 
     let newer = harness.put_object("a");
@@ -215,7 +217,9 @@ fn rollback_report_keeps_the_parts_that_are_in_their_grace_period() {
     let overwritten = get_first_segment(&harness.put_object("b"));
     harness.put_object("b");
     harness.mutate_now(build_abort()).unwrap();
-    (harness.apply_internal(InternalCommand::RecordRollback(GATEWAY))).unwrap();
+    harness
+        .apply_internal(InternalCommand::RecordRollback(GATEWAY))
+        .unwrap();
     harness.end_grace_periods(u64::MAX);
     assert_eq!(harness.get_verdict(overwritten), Verdict::Dead);
     let verdict = harness.get_verdict(get_first_segment(&parts[0].1));
@@ -230,10 +234,13 @@ fn restore_after_a_rollback_report_keeps_the_parts_that_are_in_their_grace_perio
     let overwritten = get_first_segment(&harness.put_object("b"));
     harness.put_object("b");
     harness.mutate_now(build_abort()).unwrap();
-    (harness.apply_internal(InternalCommand::RecordRollback(GATEWAY))).unwrap();
+    harness
+        .apply_internal(InternalCommand::RecordRollback(GATEWAY))
+        .unwrap();
     harness.restore_backup(&harness.export_snapshot(), 7);
     harness.end_grace_periods(u64::MAX);
-    let verdicts = [overwritten, get_first_segment(&parts[0].1)].map(|it| harness.get_verdict(it));
+    let verdicts =
+        [overwritten, get_first_segment(&parts[0].1)].map(|segment| harness.get_verdict(segment));
     assert_eq!(verdicts, [Verdict::Dead, Verdict::Unknown]);
 }
 
@@ -246,11 +253,13 @@ const STOPPED_GATEWAY: GatewayId = GatewayId {
 /// lease. Returns the new leader's monitor and a segment of the upload.
 fn abort_upload_beside_stopped_gateway() -> (Harness, Monitor, SegmentId) {
     let (mut harness, parts) = create_upload();
-    let registration = Command::RegisterSoftware(Software {
+    let registration = Command::RegisterSoftware(SoftwareVersion {
         release: "0.6.0".to_owned(),
         feature_levels: FeatureRange::READABLE,
     });
-    (harness.apply_client(Identity::Gateway(STOPPED_GATEWAY), registration)).unwrap();
+    harness
+        .apply_client(Identity::Gateway(STOPPED_GATEWAY), registration)
+        .unwrap();
     let branch = Branch {
         id: BranchId(1),
         started_unix_ms: 0,
@@ -285,9 +294,13 @@ fn late_rollback_report_of_a_lost_lease_keeps_the_parts() {
         apply_due_commands(&harness, &mut monitor);
         assert_eq!(harness.get_verdict(segment), Verdict::Retained);
         if has_report {
-            (harness.apply_internal(InternalCommand::RecordRollback(STOPPED_GATEWAY))).unwrap();
+            harness
+                .apply_internal(InternalCommand::RecordRollback(STOPPED_GATEWAY))
+                .unwrap();
         }
-        (monitor.handle_position_check(&harness.machine, STOPPED_GATEWAY)).unwrap();
+        monitor
+            .handle_position_check(&harness.machine, STOPPED_GATEWAY)
+            .unwrap();
         apply_due_commands(&harness, &mut monitor);
         assert_eq!(harness.get_verdict(segment), expected);
     }
@@ -305,7 +318,8 @@ fn stopped_gateway_keeps_only_parts_from_before_an_election_until_its_revocation
         harness.mutate_now(operation).unwrap();
     }
     apply_due_commands(&harness, &mut monitor);
-    let verdicts = [segment, get_first_segment(&part.1)].map(|it| harness.get_verdict(it));
+    let verdicts =
+        [segment, get_first_segment(&part.1)].map(|segment| harness.get_verdict(segment));
     assert_eq!(verdicts, [Verdict::Retained, Verdict::Dead]);
     let revocation = Revocation::Identity(Identity::Gateway(STOPPED_GATEWAY));
     harness
@@ -322,7 +336,9 @@ fn abort_upload_after_election(stopped_gateway: GatewayId) -> (Harness, LeaseId,
     let lease = LeaseId([0xee; _]);
     let incarnation = harness.machine.get_position().incarnation;
     let renewal = Command::RenewLease { lease, incarnation };
-    (harness.apply_client(Identity::Gateway(stopped_gateway), renewal)).unwrap();
+    harness
+        .apply_client(Identity::Gateway(stopped_gateway), renewal)
+        .unwrap();
     let branch = Branch {
         id: BranchId(1),
         started_unix_ms: 0,
@@ -333,7 +349,9 @@ fn abort_upload_after_election(stopped_gateway: GatewayId) -> (Harness, LeaseId,
     ] {
         harness.apply_internal(command).unwrap();
     }
-    (harness.apply_client(CALLER, harness.writer.build_renewal())).unwrap();
+    harness
+        .apply_client(CALLER, harness.writer.build_renewal())
+        .unwrap();
     harness.mutate_now(build_abort()).unwrap();
     harness.end_grace_periods(u64::MAX);
     (harness, lease, get_first_segment(&parts[0].1))
@@ -350,13 +368,17 @@ fn rollback_report_after_the_grace_period_keeps_the_parts() {
         assert_eq!(harness.get_verdict(segment), Verdict::Retained);
         let get_verdict_after_expiry = || {
             let leases = vec![(lease, harness.machine.get_position().index)];
-            (harness.apply_internal(InternalCommand::ExpireLeases(leases))).unwrap();
+            harness
+                .apply_internal(InternalCommand::ExpireLeases(leases))
+                .unwrap();
             harness.end_grace_periods(u64::MAX);
             harness.get_verdict(segment)
         };
         assert_eq!(get_verdict_after_expiry(), Verdict::Retained);
         if has_report {
-            (harness.apply_internal(InternalCommand::RecordRollback(gateway))).unwrap();
+            harness
+                .apply_internal(InternalCommand::RecordRollback(gateway))
+                .unwrap();
         }
         // The second expiry follows the gateway's return.
         assert_eq!(get_verdict_after_expiry(), expected);
@@ -374,7 +396,9 @@ fn stopped_gateway_keeps_no_parts_of_another_hospital() {
 fn rollback_report_stops_the_expiry_of_only_its_own_hospitals_uploads() {
     let expire_uploads = |harness: &mut Harness| {
         let through_unix_ms = u64::MAX;
-        (harness.apply_internal(InternalCommand::AbortUploads { through_unix_ms })).unwrap();
+        harness
+            .apply_internal(InternalCommand::AbortUploads { through_unix_ms })
+            .unwrap();
     };
     let verdict = get_verdict_after_report(GATEWAY, expire_uploads);
     assert!(matches!(verdict, Verdict::Live(_)), "{verdict:?}");
@@ -430,7 +454,9 @@ fn parts_of_an_upload_whose_completion_a_restore_lost_never_become_dead() {
 fn bounded_query_loads_no_manifest_above_its_limit() {
     let mut harness = Harness::new();
     let object = harness.build_object(&[0; 3]);
-    (harness.mutate_now(build_put("a", &object, Precondition::None))).unwrap();
+    harness
+        .mutate_now(build_put("a", &object, Precondition::None))
+        .unwrap();
     for (key, cached_version, max_segment_count, is_answered) in [
         ("a", None, 3, true),
         ("a", None, 2, false),

@@ -3,7 +3,8 @@
 use crate::fixture::*;
 use crate::harness::*;
 use crate::version_harness::*;
-use coravel_catalog_state::{InternalCommand, Limits, Monitor, MonitorConfig};
+use coravel_catalog_controller::{Monitor, MonitorConfig};
+use coravel_catalog_state::{InternalCommand, Limits};
 use coravel_protocol::command::*;
 use coravel_protocol::query::GetUsage;
 use coravel_types::*;

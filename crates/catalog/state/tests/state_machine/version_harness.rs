@@ -97,11 +97,14 @@ impl VersionHarness {
             deadline_unix_s: unix_s + 1,
             max_unix_s: u64::MAX,
         });
-        let request_id = mutation.request_id;
+        let (request_id, order) = (mutation.request_id, mutation.order);
         self.harness
             .apply_client(CALLER, Command::Mutate(mutation))?;
-        let reply = self.harness.machine.build_acknowledgement(request_id);
-        Ok(reply.unwrap().versions.unwrap_or_default())
+        let reply = self
+            .harness
+            .machine
+            .build_acknowledgement(request_id, order);
+        Ok(reply.unwrap().unwrap().versions.unwrap_or_default())
     }
 
     pub fn change_bucket(&mut self, change: BucketChange) -> Outcome {

@@ -119,7 +119,10 @@ pub(crate) fn push_unfiltered_text(format_text: impl FnOnce() -> String) -> bool
 
 fn build_filter(directives: &str) -> Result<EnvFilter, String> {
     // `EnvFilter` reads a misspelled level as a target, which turns every other log off.
-    for level in directives.split(',').filter_map(|it| it.rsplit('=').next()) {
+    for level in directives
+        .split(',')
+        .filter_map(|directive| directive.rsplit('=').next())
+    {
         if level.is_empty() || level.parse::<LevelFilter>().is_err() {
             return Err(format!(
                 "expected off, error, warn, info, debug or trace, got {level:?}"

@@ -66,7 +66,8 @@ impl Liveness {
     }
 
     pub fn is_suspect(&self, now: Instant) -> bool {
-        (self.ping_sent_at).is_some_and(|sent_at| now >= sent_at + SUSPICION_TIMEOUT)
+        self.ping_sent_at
+            .is_some_and(|sent_at| now >= sent_at + SUSPICION_TIMEOUT)
     }
 
     pub fn get_silence_start(&self, not_before: Instant) -> Instant {

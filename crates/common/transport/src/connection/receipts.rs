@@ -10,17 +10,14 @@ use coravel_runtime::CiphertextBuffer;
 use std::collections::VecDeque;
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
+use tokio::sync::OwnedSemaphorePermit;
 
 /// Part of the protocol. A chunk up to this size is always copied.
 pub(super) const MAX_UNCOUNTED_SIZE: usize = 128 << 10;
 /// A receipt accompanies other frames, and is sent by itself for this many chunks.
 const MAX_PENDING_COUNT: u32 = 24;
 const MAX_CONNECTION_CHUNK_COUNT: usize = 64;
-/// 160 MiB, or 130 MiB of default data messages.
-const MAX_PROCESS_CHUNK_COUNT: usize = 512;
-
-static PROCESS_CHUNK_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 pub(super) fn needs_receipt(chunk_size: usize) -> bool {
     chunk_size > MAX_UNCOUNTED_SIZE
@@ -32,15 +29,17 @@ pub(super) struct SplicedChunk {
     /// The offset of the first record.
     start: usize,
     has_receipt: AtomicBool,
+    /// Of the endpoint's `SpliceBudget`.
+    _permit: OwnedSemaphorePermit,
 }
 
 impl SplicedChunk {
-    pub fn new(buffer: CiphertextBuffer, start: usize) -> Arc<Self> {
-        PROCESS_CHUNK_COUNT.fetch_add(1, Ordering::Relaxed);
+    pub fn new(buffer: CiphertextBuffer, start: usize, permit: OwnedSemaphorePermit) -> Arc<Self> {
         Arc::new(Self {
             buffer,
             start,
             has_receipt: AtomicBool::new(false),
+            _permit: permit,
         })
     }
 }
@@ -55,7 +54,6 @@ impl Deref for SplicedChunk {
 
 impl Drop for SplicedChunk {
     fn drop(&mut self) {
-        PROCESS_CHUNK_COUNT.fetch_sub(1, Ordering::Relaxed);
         if *self.has_receipt.get_mut() {
             self.buffer.recycle_buffer();
         }
@@ -76,7 +74,6 @@ pub(super) struct Receipts {
 impl Receipts {
     pub fn can_add_chunk(&self) -> bool {
         self.chunks.len() < MAX_CONNECTION_CHUNK_COUNT
-            && PROCESS_CHUNK_COUNT.load(Ordering::Relaxed) < MAX_PROCESS_CHUNK_COUNT
     }
 
     /// Call before the chunk is written. `chunk` is `None` if it is copied.
@@ -125,14 +122,19 @@ impl Receipts {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::link::SpliceBudget;
+
+    fn create_chunk() -> Arc<SplicedChunk> {
+        let buffer = CiphertextBuffer::allocate(MAX_UNCOUNTED_SIZE).unwrap();
+        let permit = SpliceBudget::default().try_acquire_permit().unwrap();
+        SplicedChunk::new(buffer, 0, permit)
+    }
 
     #[test]
     fn receipt_releases_only_the_counted_chunks_and_an_excess_is_refused() {
         let mut receipts = Receipts::default();
         for is_spliced in [false, true, false, true] {
-            let buffer =
-                is_spliced.then(|| CiphertextBuffer::allocate(MAX_UNCOUNTED_SIZE).unwrap());
-            receipts.record_sent_chunk(buffer.map(|buffer| SplicedChunk::new(buffer, 0)));
+            receipts.record_sent_chunk(is_spliced.then(create_chunk));
         }
         for (chunk_count, expected_count) in [(1, 2), (2, 1)] {
             receipts.handle_receipt(chunk_count).unwrap();
@@ -149,8 +151,7 @@ mod tests {
     fn peer_that_sends_no_receipt_holds_a_bounded_number_of_chunks() {
         let mut receipts = Receipts::default();
         while receipts.can_add_chunk() {
-            let buffer = CiphertextBuffer::allocate(MAX_UNCOUNTED_SIZE).unwrap();
-            receipts.record_sent_chunk(Some(SplicedChunk::new(buffer, 0)));
+            receipts.record_sent_chunk(Some(create_chunk()));
         }
         assert_eq!(receipts.get_chunk_count(), MAX_CONNECTION_CHUNK_COUNT);
     }

@@ -2,6 +2,7 @@
 
 use super::{Connection, ConnectionOwner};
 use crate::socket::Socket;
+use crate::stream::ConnectionClass;
 use crate::tls::{TlsConfig, accept_session, connect_session};
 use crate::{Stream, StreamOptions};
 use coravel_pki::TestCluster;
@@ -46,7 +47,7 @@ impl Fixture {
             Socket::Tcp(socket)
         });
         accepted.grow_receive_buffer(receive_buffer_size);
-        let connect = connect_session(dialed, &config, CpuClass::Read);
+        let connect = connect_session(dialed, &config, ConnectionClass::Parallel(CpuClass::Read));
         let (mut dialer, mut acceptor) =
             tokio::try_join!(connect, accept_session(accepted, &config)).unwrap();
         dialer.has_receipts &= has_receipts;
@@ -115,6 +116,19 @@ async fn unread_chunks_survive_the_reuse_of_buffers_and_the_end_of_their_connect
         receiver.await.unwrap();
         receive_messages(unread.acceptor, 0..3).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn chunks_beyond_the_splice_budget_are_copied() {
+    let mut fixture = Fixture::start(true, 2 << 20).await;
+    let budget = &fixture.connection.link.splice_budget;
+    assert_eq!(budget.limit_size(700 << 10), 640 << 10);
+    for marker in 0..3 {
+        let content = generate_content(marker);
+        fixture.stream.send_bytes(&content).await.unwrap();
+    }
+    assert_eq!(count_spliced_chunks(&fixture.connection), 2);
+    receive_messages(fixture.acceptor, 0..3).await.unwrap();
 }
 
 #[tokio::test]

@@ -110,7 +110,9 @@ impl StreamState {
     }
 
     pub fn get_partial_size(&self) -> usize {
-        (self.partial_message.as_ref()).map_or(0, PartialMessage::get_capacity)
+        self.partial_message
+            .as_ref()
+            .map_or(0, PartialMessage::get_capacity)
     }
 
     /// Returns the message that `chunk` belongs to, with capacity for it.

@@ -4,6 +4,7 @@ use super::deframer::Deframer;
 use super::{Connection, ConnectionOwner, PeerLimits, Role, State};
 use crate::frame::{Chunk, Frame, HEADER_SIZE, MAX_CHUNK_SIZE, StreamId};
 use crate::socket::create_socket_pair;
+use crate::stream::ConnectionClass;
 use crate::tls::{TlsConfig, accept_session, compute_sealed_size, connect_session};
 use crate::{
     AbortReason, ConnectionError, FairQuota, MAX_MESSAGE_SIZE, ProtocolViolation, StreamOptions,
@@ -197,7 +198,9 @@ fn local_pause_is_not_blamed_on_the_peer() {
 fn shorter_timeout_starts_when_it_is_set() {
     let mut end = End::with_stream(10_000);
     end.advance_clock(1900);
-    (end.state.lock()).set_silence_timeout(FIRST, 100 * MILLISECOND, end.now);
+    end.state
+        .lock()
+        .set_silence_timeout(FIRST, 100 * MILLISECOND, end.now);
     end.advance_clock(99);
     assert!(!end.has_timed_out(FIRST));
     end.advance_clock(1);
@@ -352,7 +355,7 @@ fn announced_size_reserves_no_memory() {
 async fn reader_delivers_no_message_after_a_record_that_fails_authentication() {
     let config = TlsConfig::new(TestCluster::new().issue_credentials(Identity::Admin)).unwrap();
     let [first, second] = create_socket_pair();
-    let connect = connect_session(first, &config, CpuClass::Read);
+    let connect = connect_session(first, &config, ConnectionClass::Parallel(CpuClass::Read));
     let (dialer, mut peer) = tokio::try_join!(connect, accept_session(second, &config)).unwrap();
     let owner = ConnectionOwner::Pool(Arc::default());
     let (connection, _driver) = Connection::new(dialer, owner, Arc::default());
@@ -440,7 +443,7 @@ proptest! {
         let mut end = End::new(Role::Acceptor);
         end.receive_frames(&[Frame::Open(FIRST, 100), Frame::Open(StreamId(2), 0)]).unwrap();
         let frames = headers.into_iter().filter_map(|header| Frame::decode_header(header.try_into().ok()?).ok());
-        let result = (frames.map(|frame| encode_frames(&[frame])).chain([noise])).try_for_each(|bytes| {
+        let result = frames.map(|frame| encode_frames(&[frame])).chain([noise]).try_for_each(|bytes| {
             let _ = end.poll_message(FIRST);
             end.receive_record(&bytes)
         });

@@ -34,6 +34,8 @@ const VERSION_2_PROTOCOLS: [&[u8]; 3] = [
     b"coravel/2/foreground",
     b"coravel/2/background",
 ];
+/// Version 4 in `ConnectionClass::Serial`. A release before 0.10 selects the read class instead.
+const SERIAL_PROTOCOL: &[u8] = b"coravel/4/serial";
 /// In the order of preference.
 const PROTOCOLS: [[&[u8]; 3]; 3] = [
     VERSION_4_PROTOCOLS,
@@ -49,6 +51,7 @@ pub(super) struct Negotiation {
     pub peer: Identity,
     pub peer_keys: Vec<PublicKey>,
     pub class: CpuClass,
+    pub is_serial: bool,
     pub has_large_records: bool,
     pub has_receipts: bool,
     /// The time until a certificate of either end expires.
@@ -60,6 +63,7 @@ pub(crate) struct TlsConfig {
     pub(super) server: Arc<ServerConfig>,
     /// Indexed by class.
     pub(super) clients: [Arc<ClientConfig>; 3],
+    pub(super) serial_client: Arc<ClientConfig>,
 }
 
 impl TlsConfig {
@@ -84,7 +88,9 @@ impl TlsConfig {
             .with_protocol_versions(&versions)?
             .with_client_cert_verifier(verifier.clone())
             .with_cert_resolver(resolver.clone());
-        let protocols = PROTOCOLS.into_iter().flatten();
+        let protocols = [SERIAL_PROTOCOL]
+            .into_iter()
+            .chain(PROTOCOLS.into_iter().flatten());
         server.alpn_protocols = protocols.map(Vec::from).collect();
         server.enable_secret_extraction = true;
         // Without resumption, every connection verifies a current certificate.
@@ -102,6 +108,12 @@ impl TlsConfig {
         Ok(Self {
             credentials: Arc::new(credentials),
             server: Arc::new(server),
+            serial_client: {
+                let fallbacks = PROTOCOLS.map(|names| names[CpuClass::Read as usize]);
+                let offers = [SERIAL_PROTOCOL].into_iter().chain(fallbacks);
+                client.alpn_protocols = offers.map(Vec::from).collect();
+                Arc::new(client.clone())
+            },
             clients: CpuClass::ALL.map(|class| {
                 let offers = PROTOCOLS.map(|names| names[class as usize]);
                 client.alpn_protocols = offers.map(Vec::from).into();
@@ -115,6 +127,12 @@ impl TlsConfig {
         session: &CommonState,
     ) -> Result<Negotiation, rustls::Error> {
         let protocol = session.alpn_protocol().unwrap_or_default();
+        let is_serial = protocol == SERIAL_PROTOCOL;
+        let protocol = if is_serial {
+            VERSION_4_PROTOCOLS[CpuClass::Read as usize]
+        } else {
+            protocol
+        };
         let is_selected = |class: usize| PROTOCOLS.iter().any(|names| names[class] == protocol);
         let class = CpuClass::ALL
             .into_iter()
@@ -131,6 +149,7 @@ impl TlsConfig {
             peer,
             peer_keys: list_public_keys(&chain).map_err(convert_error)?,
             class,
+            is_serial,
             has_large_records: !VERSION_2_PROTOCOLS.contains(&protocol),
             has_receipts: VERSION_4_PROTOCOLS.contains(&protocol),
             lifetime: lifetime.max(MIN_LIFETIME),

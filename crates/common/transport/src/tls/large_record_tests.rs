@@ -5,6 +5,7 @@ use super::*;
 use crate::connection::{Connection, ConnectionOwner};
 use crate::frame::{Chunk, Frame, MAX_CHUNK_SIZE, StreamId};
 use crate::socket::{RegisteredSocket, create_socket_pair, register_socket};
+use crate::stream::ConnectionClass;
 use crate::{BULK_WINDOW, ConnectionError, Stream, StreamOptions, TransportError};
 use coravel_gcm::TAG_SIZE;
 use coravel_pki::TestCluster;
@@ -45,7 +46,7 @@ async fn connect_sessions(
     class: CpuClass,
 ) -> (Session, Session) {
     let [first, second] = create_socket_pair();
-    let connect = connect_session(first, dialer, class);
+    let connect = connect_session(first, dialer, ConnectionClass::Parallel(class));
     tokio::try_join!(connect, accept_session(second, acceptor)).unwrap()
 }
 

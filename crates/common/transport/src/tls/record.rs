@@ -289,22 +289,21 @@ impl Opener {
         output: &mut [u8],
     ) -> Result<usize, ConnectionError> {
         let nonce = self.key.take_nonce();
-        (self
+        self.key
             .key
-            .key
-            .open_into(nonce, &record.header, record.body, output))
-        .map_err(|_| Error::DecryptError)?;
+            .open_into(nonce, &record.header, record.body, output)
+            .map_err(|_| Error::DecryptError)?;
         self.handle_plaintext(output)
     }
 
     /// Decrypts `record` and returns its application data.
     pub fn open_in_place<'a>(&mut self, record: Record<'a>) -> Result<&'a [u8], ConnectionError> {
         let nonce = self.key.take_nonce();
-        let plaintext = (self
+        let plaintext = self
             .key
             .key
-            .open_in_place(nonce, &record.header, record.body))
-        .map_err(|_| Error::DecryptError)?;
+            .open_in_place(nonce, &record.header, record.body)
+            .map_err(|_| Error::DecryptError)?;
         let size = self.handle_plaintext(plaintext)?;
         Ok(&plaintext[..size])
     }
@@ -328,7 +327,9 @@ impl Opener {
             (HANDSHAKE, [KEY_UPDATE, 0, 0, 1, request @ (0 | 1)]) => {
                 self.key
                     .update_keys(|| self.shared.schedule.lock().update_receive_key())?;
-                (self.shared.is_update_requested).fetch_or(*request == 1, Ordering::Relaxed);
+                self.shared
+                    .is_update_requested
+                    .fetch_or(*request == 1, Ordering::Relaxed);
                 Ok(0)
             }
             (HANDSHAKE, [NEW_SESSION_TICKET, ..]) => Ok(0),

@@ -29,7 +29,9 @@ fn assert_silent<T: std::fmt::Debug>(result: Result<T, TransportError>) {
 async fn connecting_to_a_paused_peer_times_out_and_works_after_it_resumes() {
     let (mut fixture, proxy) = start_with_proxy().await;
     proxy.block_connections(usize::MAX);
-    let opening = (fixture.client).open_stream(SERVER, &proxy.address, build_options(100));
+    let opening = fixture
+        .client
+        .open_stream(SERVER, &proxy.address, build_options(100));
     assert_silent(run_with_timeout(opening).await);
     proxy.block_connections(0);
     let (mut client, mut server) = fixture

@@ -48,7 +48,9 @@ async fn endpoints_of_different_clusters_do_not_connect() {
 async fn revoking_a_caller_closes_its_connections_and_refuses_new_ones() {
     let mut fixture = Fixture::start();
     let (mut client, mut server) = fixture.open_pair(StreamOptions::default()).await;
-    (fixture.server).set_revocations([Revocation::Hospital(HospitalId(3))].into());
+    fixture
+        .server
+        .set_revocations([Revocation::Hospital(HospitalId(3))].into());
     let result = server.receive_bytes().await;
     assert!(matches!(
         result,
@@ -66,7 +68,9 @@ async fn revoking_a_caller_closes_its_connections_and_refuses_new_ones() {
 #[tokio::test]
 async fn revoked_caller_stops_dialing() {
     let fixture = Fixture::start();
-    (fixture.server).set_revocations([Revocation::Hospital(HospitalId(3))].into());
+    fixture
+        .server
+        .set_revocations([Revocation::Hospital(HospitalId(3))].into());
     // A caller that dials completes its handshake, and fails later with `ConnectionLost`.
     let error = run_with_timeout(async {
         loop {
@@ -84,7 +88,9 @@ async fn revoked_caller_stops_dialing() {
 async fn revoking_a_callee_closes_its_connections_and_refuses_new_ones() {
     let mut fixture = Fixture::start();
     let (mut client, _server) = fixture.open_pair(StreamOptions::default()).await;
-    (fixture.client).set_revocations([Revocation::Operator(OperatorId(1))].into());
+    fixture
+        .client
+        .set_revocations([Revocation::Operator(OperatorId(1))].into());
     let errors = [
         client.send_bytes(b"data").await.unwrap_err(),
         get_open_error(&fixture.client, SERVER, &fixture.address).await,
@@ -131,7 +137,9 @@ async fn pooled_connection_takes_no_stream_after_the_certificate_of_either_end_e
         let original = Credentials::clone(&endpoint.get_credentials());
         let keys = original.get_private_keys().clone();
         let request = keys.create_signing_request().unwrap();
-        let issuer = (fixture.cluster).get_authority(Subject::Leaf(identity).get_issuer());
+        let issuer = fixture
+            .cluster
+            .get_authority(Subject::Leaf(identity).get_issuer());
         let bundle = issuer.issue_certificate(&request, identity.into(), Duration::from_secs(3));
         let expiring = Credentials::new(keys, bundle.unwrap()).unwrap();
         endpoint.replace_credentials(expiring.clone()).unwrap();
@@ -165,8 +173,9 @@ async fn callers_of_one_issuer_share_a_limit_on_unread_messages() {
     let (message, mut unread) = (vec![0; MAX_MESSAGE_SIZE], Vec::new());
     for index in 0..MESSAGE_COUNT as u32 {
         let operator = OperatorId(2);
-        let credentials =
-            (fixture.cluster).issue_credentials(Identity::Node(NodeId { operator, index }));
+        let credentials = fixture
+            .cluster
+            .issue_credentials(Identity::Node(NodeId { operator, index }));
         let caller = Endpoint::new(credentials, fixture.client.get_executors().clone()).unwrap();
         let stream = caller.open_stream(SERVER, &fixture.address, StreamOptions::default());
         let mut stream = stream.await.unwrap();

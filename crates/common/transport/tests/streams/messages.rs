@@ -169,8 +169,11 @@ async fn ten_thousand_concurrent_streams_keep_their_messages_apart() {
 #[tokio::test]
 async fn concurrent_opens_share_one_dial() {
     let fixture = Fixture::start();
-    let open_stream =
-        |_| (fixture.client).open_stream(SERVER, &fixture.address, StreamOptions::default());
+    let open_stream = |_| {
+        fixture
+            .client
+            .open_stream(SERVER, &fixture.address, StreamOptions::default())
+    };
     futures::future::try_join_all((0..100).map(open_stream))
         .await
         .unwrap();
@@ -211,6 +214,39 @@ async fn background_streams_have_their_own_connection_and_low_priority_threads()
         let task = fixture.server.get_executors().spawn(priority, get_policy);
         assert_eq!(task.await.unwrap(), Some(expected as u32));
     }
+}
+
+#[tokio::test]
+async fn one_thread_of_the_read_class_serves_the_serial_uploads_of_all_peers() {
+    let fixture = Fixture::start();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let describe_thread = |mut stream: Stream| async move {
+        let thread = Stat::from_file("/proc/thread-self/stat").unwrap();
+        let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
+        let reply = (thread.pid, thread.policy, worker_count);
+        stream.send_message(&reply).await.unwrap();
+    };
+    let server = fixture.server.clone();
+    let serving = async move { server.serve_streams(listener, describe_thread).await };
+    let _task = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(serving));
+    let call_server = async |prefers_serial_thread| {
+        let options = StreamOptions {
+            class: WorkClass::Upload,
+            prefers_serial_thread,
+            ..StreamOptions::default()
+        };
+        let client = create_endpoint(&fixture.cluster, CLIENT);
+        let mut stream = client.open_stream(SERVER, &address, options).await.unwrap();
+        stream
+            .receive_message::<(i32, Option<u32>, usize)>()
+            .await
+            .unwrap()
+    };
+    let (thread_id, policy, worker_count) = call_server(true).await;
+    assert_eq!((policy, worker_count), (Some(libc::SCHED_OTHER as u32), 1));
+    assert_eq!(call_server(true).await.0, thread_id);
+    assert_eq!(call_server(false).await.2, 2);
 }
 
 #[tokio::test]

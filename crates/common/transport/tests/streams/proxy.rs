@@ -43,12 +43,13 @@ impl Proxy {
     }
 
     pub fn block_connections(&self, connection_count: usize) {
-        (self.conditions)
+        self.conditions
             .send_modify(|conditions| conditions.first_forwarded_index = connection_count);
     }
 
     pub fn set_read_delay(&self, delay: Duration) {
-        (self.conditions).send_modify(|conditions| conditions.read_delay = delay);
+        self.conditions
+            .send_modify(|conditions| conditions.read_delay = delay);
     }
 }
 

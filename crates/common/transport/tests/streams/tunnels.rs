@@ -86,7 +86,9 @@ async fn revocation_that_the_relay_lacks_ends_the_tunnel() {
     let mut fixture = Fixture::start();
     let relay = Relay::start(&fixture);
     let (mut dialed, _accepted) = relay.open_pair(&mut fixture).await;
-    (fixture.server).set_revocations([Revocation::Identity(CLIENT)].into());
+    fixture
+        .server
+        .set_revocations([Revocation::Identity(CLIENT)].into());
     let error = run_with_timeout(dialed.receive_bytes()).await.err();
     assert!(error.as_ref().unwrap().is_own_revocation(), "{error:?}");
     relay.handlers.close();

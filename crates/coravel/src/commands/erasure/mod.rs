@@ -1,11 +1,13 @@
-//! `coravel object erase` (docs/erasure.md).
+//! `coravel object erase` (docs/operations/erasure.md).
 
 mod approval;
 mod collector;
+mod confirmation;
 mod deletion;
 mod report;
 
 pub use approval::ApprovalCommand;
+pub use confirmation::confirm_locks;
 
 use super::cache::parse_prefix_url;
 use super::gateway::GatewayArguments;
@@ -92,6 +94,15 @@ fn build_action(operation: &'static str, selection: &ErasureSelection) -> Audite
 fn is_bare_prefix(name: &String, keys: &BTreeSet<String>) -> bool {
     let next_key = keys.range::<String, _>(name..).nth(1);
     name.ends_with('/') && !next_key.is_some_and(|key| key.starts_with(name))
+}
+
+fn check_lost_locks(inventory: &Inventory) -> Result<()> {
+    ensure!(
+        !inventory.has_unconfirmed_locks(),
+        "a restore of the catalog has lost locks of this hospital, so nothing is erased: set them \
+         again, and run `coravel object confirm-locks`"
+    );
+    Ok(())
 }
 
 fn check_locks(inventory: &Inventory) -> Result<()> {
@@ -183,6 +194,7 @@ impl EraseArguments {
 
     async fn print_plan(&self, client: &Client, selection: &ErasureSelection) -> Result<()> {
         let inventory = client.list_inventory(selection).await?;
+        check_lost_locks(&inventory)?;
         let known_keys = inventory.keys.keys().cloned().collect();
         let unmatched = list_unmatched(&selection.filter, &known_keys);
         self.print_report(&PlanReport::new(&selection.bucket, &inventory, unmatched))?;
@@ -216,6 +228,7 @@ impl EraseArguments {
         selection: &ErasureSelection,
     ) -> Result<()> {
         let inventory = client.list_inventory(selection).await?;
+        check_lost_locks(&inventory)?;
         let mut deleted = DeletionCounts::default();
         if !self.receipt_only {
             let bucket = &selection.bucket;
@@ -247,7 +260,7 @@ impl EraseArguments {
             && !self.prefix
             && !unmatched.is_empty()
             && let Some(key) = client
-                .find_unselected_child(selection, &unmatched.iter().cloned().collect())
+                .find_unselected_child(selection, &unmatched.iter().cloned().collect(), &receipt)
                 .await?
         {
             selection_result = Err(anyhow!(

@@ -11,7 +11,7 @@ use serde::Serialize;
 use std::collections::BTreeSet;
 use std::fmt::{self, Display};
 
-/// What no receipt covers. docs/erasure.md has the details.
+/// What no receipt covers. docs/operations/erasure.md has the details.
 pub const NOT_COVERED: &[&str] = &[
     "The catalog keeps the keys for 2 days after the grace period, and for 30 days in a bucket with versioning.",
     "The catalog's log, backups and archives keep the keys, sizes, dates and sealed metadata, but no content.",

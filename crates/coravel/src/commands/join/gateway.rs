@@ -45,7 +45,7 @@ impl JoinArguments {
         let audit_log_file = format_path(&installer.get_path("/var/log/coravel/audit.jsonl"))?;
         let listen_address = self
             .listen
-            .map_or("0.0.0.0:443".into(), |it| it.to_string());
+            .map_or("0.0.0.0:443".into(), |address| address.to_string());
         let mut section = toml! {
             listen_address = listen_address
             data_dir = data_dir
@@ -64,7 +64,7 @@ impl JoinArguments {
         table.insert("gateway".into(), section.into());
         let metrics_address = self
             .metrics
-            .map_or("127.0.0.1:9701".into(), |it| it.to_string());
+            .map_or("127.0.0.1:9701".into(), |address| address.to_string());
         table.extend(toml! {
             credentials_dir = "gateway"
             metrics_address = metrics_address

@@ -161,7 +161,9 @@ impl JoinArguments {
             let actual = directory::load_certificates(&process.credentials_dir)?.get_subject();
             ensure!(
                 actual.get_issuer() == token.authority
-                    && token.index.is_none_or(|it| Some(it) == actual.get_index()),
+                    && token
+                        .index
+                        .is_none_or(|index| Some(index) == actual.get_index()),
                 "{} certifies {actual}, which the token is not for",
                 process.credentials_dir.display()
             );
@@ -208,7 +210,7 @@ fn create_signing_requests<'a>(
     processes: impl Iterator<Item = &'a PlannedProcess>,
 ) -> Result<Vec<String>> {
     processes
-        .map(|it| Ok(directory::create_signing_request(&it.credentials_dir)?.to_pem()))
+        .map(|process| Ok(directory::create_signing_request(&process.credentials_dir)?.to_pem()))
         .collect()
 }
 

@@ -108,7 +108,11 @@ impl JoinArguments {
             .as_table_mut()
             .map(|section| section.remove("capacity_bytes"));
         let processes = self.plan_disks(installer, &template, false)?;
-        let uncertified = Vec::from_iter(processes.iter().filter(|it| !it.has_certificate()));
+        let uncertified = Vec::from_iter(
+            processes
+                .iter()
+                .filter(|process| !process.has_certificate()),
+        );
         if uncertified.is_empty() {
             return Ok(processes);
         }
@@ -146,7 +150,7 @@ impl JoinArguments {
                     .nodes
                     .like
                     .as_ref()
-                    .is_none_or(|it| *it == instance || *it == name)
+                    .is_none_or(|template| *template == instance || *template == name)
             {
                 operators.insert(Subject::Leaf(credentials.get_identity()).get_issuer());
                 let address = read_issuer_address(&common.credentials_dir)?;
@@ -196,7 +200,9 @@ impl JoinArguments {
             let mut process = PlannedProcess::new(Role::Node, Some(instance.clone()), file)?;
             ensure!(
                 process.data_dir == data_dir
-                    && processes.iter().all(|it| it.service.get_name() != name),
+                    && processes
+                        .iter()
+                        .all(|other| other.service.get_name() != name),
                 "--disk {label}: another disk has the name {instance:?}"
             );
             ensure!(
@@ -232,7 +238,9 @@ impl JoinArguments {
         section["data_dir"] = format_path(data_dir)?.into();
         section["listen_address"] = address.to_string().into();
         if let Some(advertised) = section.get_mut("advertised_address")
-            && let Some((host, _)) = advertised.as_str().and_then(|it| it.rsplit_once(':'))
+            && let Some((host, _)) = advertised
+                .as_str()
+                .and_then(|address| address.rsplit_once(':'))
         {
             *advertised = format!("{host}:{}", address.port()).into();
         }
@@ -273,7 +281,7 @@ fn list_used_ports(installer: &Installer) -> Result<BTreeSet<u16>> {
         let sections = file.table.values();
         let addresses = sections.filter_map(|section| section.get("listen_address"));
         let addresses = addresses.chain(file.table.get("metrics_address"));
-        let addresses = addresses.filter_map(|it| it.as_str()?.parse::<SocketAddr>().ok());
+        let addresses = addresses.filter_map(|value| value.as_str()?.parse::<SocketAddr>().ok());
         ports.extend(addresses.map(|address| address.port()));
     }
     Ok(ports)

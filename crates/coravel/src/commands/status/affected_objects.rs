@@ -12,19 +12,26 @@ use std::collections::BTreeSet;
 /// Holds one page in memory.
 pub async fn print_affected_objects(administrator: &Administrator, is_json: bool) -> Result<()> {
     let mut next_cursor = Some(AffectedObjectCursor::default());
-    let mut unverified_count = 0;
+    let (mut unverified_count, mut sealed_count) = (0, 0);
     let mut offering_nodes = BTreeSet::new();
     let mut nodes_with_unnamed_failures = BTreeSet::<NodeId>::new();
     while let Some(cursor) = next_cursor {
-        let page = (administrator.get_catalog().list_affected_objects(cursor)).await?;
+        let page = administrator
+            .get_catalog()
+            .list_affected_objects(cursor)
+            .await?;
         next_cursor = page.next_cursor;
         nodes_with_unnamed_failures.extend(&page.nodes_with_unnamed_failures);
         if !page.objects.is_empty() {
             offering_nodes.extend(page.offering_nodes);
         }
         for (index, object) in page.objects.into_iter().enumerate() {
-            let unverified = (page.unverified_segments.get(index)).is_some_and(|it| !it.is_empty());
+            let unverified = page
+                .unverified_segments
+                .get(index)
+                .is_some_and(|segments| !segments.is_empty());
             unverified_count += usize::from(unverified);
+            sealed_count += usize::from(object.is_key_sealed);
             print_line(match (is_json, unverified) {
                 (true, _) => serde_json::to_string(&ReportedObject { object, unverified })?,
                 (false, true) => format!("{} (unverified)", format_object(&object)),
@@ -38,6 +45,13 @@ pub async fn print_affected_objects(administrator: &Administrator, is_json: bool
              unverified: a node has yet to list them, their repair is pending, or only a failed \
              repair marks them. Read each, and check it with `coravel object inspect`, before you \
              delete it"
+        ));
+    }
+    if sealed_count > 0 {
+        print_diagnostic(format_args!(
+            "warning: {sealed_count} of these keys are sealed, and an S3 request with such a key \
+             does not reach the object. The hospital gets the plain keys from the output of --json \
+             with `coravel object open-names`"
         ));
     }
     if !offering_nodes.is_empty() {

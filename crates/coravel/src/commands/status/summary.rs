@@ -41,7 +41,9 @@ pub fn format_summary(status: &ClusterStatus) -> String {
 pub fn count_unreadable_segments(status: &ClusterStatus) -> u64 {
     match status.unreadable_segment_count + status.unverified_segment_count {
         // A leader of release 0.6.0 sends neither count.
-        0 => (status.segments_by_reachable_projections[..ROW_COUNT].iter()).sum(),
+        0 => status.segments_by_reachable_projections[..ROW_COUNT]
+            .iter()
+            .sum(),
         _ => status.unreadable_segment_count,
     }
 }
@@ -103,9 +105,14 @@ fn format_writes(status: &ClusterStatus) -> String {
 fn format_redundancy(status: &ClusterStatus) -> String {
     let lag = Duration::from_secs_f64(status.redundancy_lag_seconds);
     let is_owner_working = |node: &NodeStatus| {
-        node.group_count == 0 || node.disk_health.is_some_and(|it| it != DiskHealth::Failed)
+        node.group_count == 0
+            || node
+                .disk_health
+                .is_some_and(|health| health != DiskHealth::Failed)
     };
-    if lag.is_zero() {
+    if status.lacks_lease {
+        return "UNKNOWN until the catalog has its lease".to_owned();
+    } else if lag.is_zero() {
         return "full: every segment is on six operators".to_owned();
     } else if lag <= NORMAL_REDUNDANCY_LAG
         && status.nodes.iter().all(is_owner_working)
@@ -119,7 +126,9 @@ fn format_redundancy(status: &ClusterStatus) -> String {
         return text;
     }
     let counts = status.segments_by_reachable_projections.iter().enumerate();
-    let counts: Vec<_> = (counts.rev().filter(|(_, count)| **count > 0))
+    let counts: Vec<_> = counts
+        .rev()
+        .filter(|(_, count)| **count > 0)
         .map(|(projection_count, count)| format!("{count} with {projection_count}"))
         .collect();
     format!(
@@ -175,8 +184,9 @@ fn format_catalog(catalog: &CatalogStatus) -> String {
 
 fn format_features(processes: &ProcessSummary) -> String {
     let (level, available) = (processes.feature_level, processes.available_feature_level);
-    match available > level {
-        true => format!("level {level}; `coravel upgrade finalize` turns on level {available}"),
-        false => format!("level {level}"),
+    if available > level {
+        format!("level {level}; `coravel upgrade finalize` turns on level {available}")
+    } else {
+        format!("level {level}")
     }
 }

@@ -18,7 +18,10 @@ pub fn format_releases(releases: &[ReleaseStatus]) -> String {
             release.replica_count.to_string(),
             release.node_count.to_string(),
             release.gateway_count.to_string(),
-            (release.software.as_ref()).map_or("unknown".to_owned(), ToString::to_string),
+            release
+                .software
+                .as_ref()
+                .map_or("unknown".to_owned(), ToString::to_string),
         ]
     });
     format_table([header].into_iter().chain(rows))
@@ -92,7 +95,9 @@ pub fn format_operators(status: &ClusterStatus) -> String {
             (operator.failed_disk_count, "FAILED"),
         ];
         let disks = disks.into_iter().filter(|(count, _)| *count > 0);
-        let disks: String = (disks.map(|(count, it)| format!(", {count} disks {it}"))).collect();
+        let disks: String = disks
+            .map(|(count, state)| format!(", {count} disks {state}"))
+            .collect();
         [
             operator.name.escape_debug().to_string(),
             operator
@@ -189,7 +194,9 @@ pub fn format_nodes(status: &ClusterStatus) -> String {
         [
             node.id.to_string(),
             format!("{:?}", node.state).to_lowercase(),
-            (node.disk_health).map_or(absence.to_owned(), |it| format!("{it:?}").to_lowercase()),
+            node.disk_health.map_or(absence.to_owned(), |health| {
+                format!("{health:?}").to_lowercase()
+            }),
             node.group_count.to_string(),
             node.unreleased_group_count.to_string(),
             format_bytes(node.used_bytes),
@@ -217,7 +224,10 @@ pub fn format_table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>)
             .unwrap_or(0)
     });
     let lines = rows.iter().map(|row| {
-        let cells = (row.iter().zip(widths)).map(|(cell, width)| format!("{cell:width$}  "));
+        let cells = row
+            .iter()
+            .zip(widths)
+            .map(|(cell, width)| format!("{cell:width$}  "));
         cells.collect::<String>().trim_end().to_owned()
     });
     lines.collect::<Vec<_>>().join("\n")

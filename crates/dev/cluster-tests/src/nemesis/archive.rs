@@ -64,8 +64,8 @@ impl Nemesis<'_> {
     async fn check_damaged_copies(&mut self, archive_path: &Path) -> Result<()> {
         let log_path = list_files(archive_path)
             .into_iter()
-            .filter(|path| path.extension().is_some_and(|it| it == "log"))
-            .max_by_key(|path| fs::metadata(path).map_or(0, |it| it.len()));
+            .filter(|path| path.extension().is_some_and(|extension| extension == "log"))
+            .max_by_key(|path| fs::metadata(path).map_or(0, |metadata| metadata.len()));
         let generation_path = log_path.as_ref().and_then(|path| path.ancestors().nth(2));
         let generation_path = generation_path.context("the archive has no log file")?;
         let name = generation_path.file_name().context("no generation name")?;
@@ -93,14 +93,22 @@ impl Nemesis<'_> {
         self.cluster.wipe_processes(&[name])?;
         let config_file = &self.cluster.get_process(name)?.config_file;
         let mut options = vec![format!("--config={}", config_file.display())];
-        options.extend(paths.iter().map(|it| format!("--from={}", it.display())));
+        options.extend(
+            paths
+                .iter()
+                .map(|path| format!("--from={}", path.display())),
+        );
         let mut arguments = vec!["catalog", "restore"];
         arguments.extend(options.iter().map(String::as_str));
         let result = self.cluster.run_command(&arguments).await;
         self.log_step(format!("restore: {result:?}"));
         let refusals = ["a restore would lose", "no snapshot is intact"];
         let output = match result {
-            Err(error) if refusals.iter().any(|it| error.to_string().contains(it)) => {
+            Err(error)
+                if refusals
+                    .iter()
+                    .any(|refusal| error.to_string().contains(refusal)) =>
+            {
                 return Ok(None);
             }
             result => result?,

@@ -66,18 +66,24 @@ impl Nemesis<'_> {
         let earlier_counts = read_counts().await?;
         self.workload.read_all_keys().await?;
         let counts = read_counts().await?;
-        let index = (0..names.len()).max_by_key(|&it| (counts[it] - earlier_counts[it]) as u64);
+        let index =
+            (0..names.len()).max_by_key(|&index| (counts[index] - earlier_counts[index]) as u64);
         Ok(names[index.context("the catalog has no replica")?].clone())
     }
 
     /// Changes object keys, which would make a lookup miss, and other bytes that are in use.
     fn flip_state_bits(&mut self, path: &Path) -> Result<()> {
         let bytes = fs::read(path)?;
-        let key_offsets = (0..bytes.len()).filter(|&it| bytes[it..].starts_with(KEY_PREFIX));
-        let mut offsets: Vec<_> = key_offsets.map(|it| it + KEY_PREFIX.len()).collect();
+        let key_offsets =
+            (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(KEY_PREFIX));
+        let mut offsets: Vec<_> = key_offsets
+            .map(|offset| offset + KEY_PREFIX.len())
+            .collect();
         let share = self.random.random_range(0.0..0.2);
         offsets.retain(|_| self.random.random_bool(share));
-        let used_offsets: Vec<_> = (0..bytes.len()).filter(|&it| bytes[it] != 0).collect();
+        let used_offsets: Vec<_> = (0..bytes.len())
+            .filter(|&offset| bytes[offset] != 0)
+            .collect();
         let count = self.random.random_range(0..=RANDOM_FLIP_COUNT);
         offsets.extend(used_offsets.choose_multiple(&mut self.random, count));
         self.log_step(format!("flip {} bits of {path:?}", offsets.len()));
@@ -146,14 +152,18 @@ impl Nemesis<'_> {
 fn flip_received_bit(pid: i32, offset: u64) -> bool {
     let deadline = Instant::now() + SNAPSHOT_TIMEOUT;
     let is_received_file = |path: &PathBuf| {
-        fs::read_link(path).is_ok_and(|it| it.to_string_lossy().ends_with(" (deleted)"))
-            && fs::metadata(path).is_ok_and(|it| it.len() > 0)
+        fs::read_link(path).is_ok_and(|target| target.to_string_lossy().ends_with(" (deleted)"))
+            && fs::metadata(path).is_ok_and(|metadata| metadata.len() > 0)
     };
     while Instant::now() < deadline {
         let entries = fs::read_dir(format!("/proc/{pid}/fd"))
             .into_iter()
             .flatten();
-        if let Some(path) = entries.flatten().map(|it| it.path()).find(is_received_file) {
+        if let Some(path) = entries
+            .flatten()
+            .map(|entry| entry.path())
+            .find(is_received_file)
+        {
             return Damage::FlipBit.apply_to_file(&path, offset).is_ok();
         }
         thread::sleep(SNAPSHOT_POLL_INTERVAL);

@@ -54,8 +54,9 @@ impl Nemesis<'_> {
             .wait_until_ready(&self.list_expected_processes()?)
             .await?;
         self.cluster.wait_for_catalog_voters().await?;
-        let storage_loss = (faults.iter()).find(|it| {
-            it.kind.destroys_data() && matches!(it.target, Target::Node(_) | Target::Operator(_))
+        let storage_loss = faults.iter().find(|fault| {
+            fault.kind.destroys_data()
+                && matches!(fault.target, Target::Node(_) | Target::Operator(_))
         });
         match storage_loss {
             Some(fault) => {
@@ -105,8 +106,10 @@ impl Nemesis<'_> {
             FaultKind::Wipe | FaultKind::Replace { does_return: false } => {
                 cluster.wipe_processes(names)?
             }
-            FaultKind::RollBack => names.iter().try_for_each(|it| cluster.roll_back_disk(it))?,
-            FaultKind::Corrupt => names.iter().try_for_each(|it| self.corrupt_disk(it))?,
+            FaultKind::RollBack => names
+                .iter()
+                .try_for_each(|name| cluster.roll_back_disk(name))?,
+            FaultKind::Corrupt => names.iter().try_for_each(|name| self.corrupt_disk(name))?,
             FaultKind::CorruptSilently(it) => self.begin_corruption(it, &names[0])?,
         }
         Ok(())
@@ -129,7 +132,7 @@ impl Nemesis<'_> {
         if process.role == Role::Node {
             for projection in list_projections(&process.data_dir) {
                 if self.random.random_bool(DAMAGED_PROJECTION_SHARE) {
-                    (self.choose_damage())
+                    self.choose_damage()
                         .apply_to_projection(&projection, self.random.random())?;
                 }
             }

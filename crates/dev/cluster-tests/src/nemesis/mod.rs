@@ -57,7 +57,9 @@ struct Nemesis<'a> {
 /// `history.jsonl`.
 pub async fn run_seed(seed: u64) -> Result<Summary> {
     let mut random = SmallRng::seed_from_u64(seed);
-    let mut options = (TestOptions::default().with_proxies().with_gateways(2))
+    let mut options = TestOptions::default()
+        .with_proxies()
+        .with_gateways(2)
         .with_nodes_per_operator(random.random_range(1..=2))
         .with_settings(SETTINGS);
     if random.random() {
@@ -73,7 +75,10 @@ pub async fn run_seed(seed: u64) -> Result<Summary> {
     }
     let mut cluster = TestCluster::start(&options).await?;
     let directory = cluster.get_directory().to_owned();
-    let clients = cluster.s3.iter().map(|it| it.with_timeout(REQUEST_TIMEOUT));
+    let clients = cluster
+        .s3
+        .iter()
+        .map(|client| client.with_timeout(REQUEST_TIMEOUT));
     let recorder = Arc::new(Recorder::new(clients.collect()));
     let result = run_rounds(&mut cluster, &recorder, random).await;
 
@@ -143,7 +148,8 @@ impl Nemesis<'_> {
         let time_us = self.recorder.get_time_us();
         let wall_time = humantime::format_rfc3339_millis(std::time::SystemTime::now());
         eprintln!("{wall_time} {time_us:>9} {description}");
-        (self.recorder).record_event(time_us, "", Action::Fault, description);
+        self.recorder
+            .record_event(time_us, "", Action::Fault, description);
     }
 
     fn list_slot_nodes(&self, slot: Slot) -> Result<Vec<String>> {
@@ -156,7 +162,7 @@ impl Nemesis<'_> {
     fn list_expected_processes(&self) -> Result<Vec<String>> {
         let nodes = self.cluster.list_operator_nodes(&self.operators)?;
         let [replicas, gateways] =
-            [Role::Catalog, Role::Gateway].map(|it| self.cluster.list_names(it));
+            [Role::Catalog, Role::Gateway].map(|role| self.cluster.list_names(role));
         Ok([replicas, nodes, gateways].concat())
     }
 
@@ -173,8 +179,8 @@ impl Nemesis<'_> {
             .cluster
             .wait_for("every node to be up and in", |status| {
                 let mut nodes = status.nodes.iter();
-                nodes.all(|it| {
-                    is_usable(it) || !identities.contains(&coravel_types::Identity::Node(it.id))
+                nodes.all(|node| {
+                    is_usable(node) || !identities.contains(&coravel_types::Identity::Node(node.id))
                 })
             });
         waiting.await.map(drop)

@@ -95,9 +95,12 @@ impl FaultKind {
 pub fn generate_plan(random: &mut SmallRng, round_count: usize) -> Vec<Round> {
     let mut rounds: Vec<Round> = (0..round_count).map(|_| generate_round(random)).collect();
     let [first, second, third, ..] = shuffle_slots(random);
-    let steps = [first, second, third].map(|slot| match random.random_bool(0.2) {
-        true => (slot, Interruption::Partition(BlockedTraffic::NodeCallers)),
-        false => (slot, choose_interruption(random)),
+    let steps = [first, second, third].map(|slot| {
+        if random.random_bool(0.2) {
+            (slot, Interruption::Partition(BlockedTraffic::NodeCallers))
+        } else {
+            (slot, choose_interruption(random))
+        }
     });
     rounds.insert(
         random.random_range(0..=round_count),
@@ -218,9 +221,10 @@ fn choose_interruption(random: &mut SmallRng) -> Interruption {
 }
 
 fn choose_lossless_kind(random: &mut SmallRng) -> FaultKind {
-    match random.random_bool(0.1) {
-        true => FaultKind::Stop,
-        false => FaultKind::Interrupt(choose_interruption(random)),
+    if random.random_bool(0.1) {
+        FaultKind::Stop
+    } else {
+        FaultKind::Interrupt(choose_interruption(random))
     }
 }
 
@@ -230,9 +234,10 @@ fn choose_storage_fault(random: &mut SmallRng) -> FaultKind {
         random,
         &[BlockedTraffic::NodeCallers, BlockedTraffic::CatalogLinks],
     );
-    match random.random_bool(0.3) {
-        true => FaultKind::Interrupt(Interruption::Partition(traffic)),
-        false => choose_lossless_kind(random),
+    if random.random_bool(0.3) {
+        FaultKind::Interrupt(Interruption::Partition(traffic))
+    } else {
+        choose_lossless_kind(random)
     }
 }
 
@@ -248,17 +253,18 @@ fn choose_disk_fault(random: &mut SmallRng) -> FaultKind {
 }
 
 fn choose_data_loss(random: &mut SmallRng, slot: Slot) -> (FaultKind, Target) {
-    match random.random_bool(0.25) {
-        true => (
+    if random.random_bool(0.25) {
+        (
             FaultKind::Replace {
                 does_return: random.random(),
             },
             Target::Operator(slot),
-        ),
-        false => (
+        )
+    } else {
+        (
             choose_disk_fault(random),
             choose_storage_target(random, slot),
-        ),
+        )
     }
 }
 
@@ -306,10 +312,10 @@ mod tests {
             };
             let targets = faults
                 .iter()
-                .filter(|it| it.kind.destroys_data())
-                .map(|it| it.target);
+                .filter(|fault| fault.kind.destroys_data())
+                .map(|fault| fault.target);
             let (operators, replicas): (Vec<_>, Vec<_>) =
-                targets.partition(|it| matches!(it, Target::Node(_) | Target::Operator(_)));
+                targets.partition(|target| matches!(target, Target::Node(_) | Target::Operator(_)));
             assert!(operators.len() <= 1);
             assert!(matches!(
                 replicas[..],

@@ -46,7 +46,8 @@ impl Nemesis<'_> {
             let names = self.list_slot_nodes(slot)?;
             operator_count += 1;
             if operator_count == WRITE_QUORUM {
-                (self.recorder).record_event(outage_start_us, "", Action::Outage, String::new());
+                self.recorder
+                    .record_event(outage_start_us, "", Action::Outage, String::new());
             }
             self.log_step(format!("{operator_count} operators: {names:?} return"));
             self.end_fault(FaultKind::Interrupt(interruption), &names)?;
@@ -107,7 +108,7 @@ impl Nemesis<'_> {
         for result in [data.map(drop), empty.map(drop), delete] {
             let is_refused = result
                 .as_ref()
-                .is_err_and(|it| it.get_status() == Some(503));
+                .is_err_and(|error| error.get_status() == Some(503));
             ensure!(
                 is_refused,
                 "expected 503 with four operators, got {result:?}"

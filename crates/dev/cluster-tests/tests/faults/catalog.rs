@@ -32,9 +32,10 @@ async fn replica_with_an_old_or_empty_disk_cannot_outvote_a_commit() -> Result<(
         cluster.kill_processes(lagging)?;
         objects.extend(cluster.put_objects(prefix, [1000]).await?);
         cluster.kill_processes(up_to_date)?;
-        match is_wiped {
-            true => cluster.wipe_processes(&[reverted])?,
-            false => cluster.roll_back_disk(reverted)?,
+        if is_wiped {
+            cluster.wipe_processes(&[reverted])?
+        } else {
+            cluster.roll_back_disk(reverted)?
         }
         cluster.start_processes(&replicas[2..])?;
         check_refusal(cluster.s3[0].get_object(&format!("{prefix}0")).await)?;
@@ -54,7 +55,7 @@ async fn dead_host_is_replaced_and_the_new_one_votes() -> Result<()> {
     let name = "catalog4";
     cluster.wipe_processes(&[name])?;
     let [root, credentials] =
-        ["root", "host5"].map(|it| format_path(&cluster.get_directory().join(it)));
+        ["root", "host5"].map(|name| format_path(&cluster.get_directory().join(name)));
     let address = cluster.get_process(name)?.listen_address.to_string();
     cluster
         .run_command(&[
@@ -88,7 +89,7 @@ async fn dead_host_is_replaced_and_the_new_one_votes() -> Result<()> {
             .catalog
             .replicas
             .iter()
-            .any(|it| it.host == CatalogHostId(5))
+            .any(|replica| replica.host == CatalogHostId(5))
     );
 
     // The administrator's configuration does not name the new host, and must still find it as
@@ -147,7 +148,11 @@ async fn restored_backup_serves_its_objects_and_keeps_later_data_for_salvage() -
     objects.remove("restored0");
     wait_until("the collection", async || Ok(!dead_projections[0].exists())).await?;
     cluster.run_command(&["scrub", "start", "--wait"]).await?;
-    assert!(later_projections.iter().all(|it| it.exists()));
+    assert!(
+        later_projections
+            .iter()
+            .all(|projection| projection.exists())
+    );
 
     cluster.verify_objects(objects.keys()).await?;
     cluster.stop_cluster()?;
@@ -197,7 +202,9 @@ async fn status_reports_the_commits_that_a_restore_lost_until_they_are_restored_
     let result = cluster.run_command(&["catalog", "accept-loss", "1"]).await;
     let error = format!("{:#}", result.unwrap_err());
     assert!(error.contains("1 is no earlier incarnation"), "{error}");
-    (cluster.run_command(&["catalog", "accept-loss", "1", "--force"])).await?;
+    cluster
+        .run_command(&["catalog", "accept-loss", "1", "--force"])
+        .await?;
     // Only the status names this incarnation, and a new leader's does so after the nodes' reports.
     let arguments = ["catalog", "accept-loss", &second_incarnation];
     retry_until_ok("accept-loss", async || {
@@ -205,7 +212,9 @@ async fn status_reports_the_commits_that_a_restore_lost_until_they_are_restored_
     })
     .await?;
     assert_eq!(cluster.wait_until_repaired().await?.processes.problems, []);
-    (cluster.run_command(&["catalog", "accept-loss", &first_incarnation])).await?;
+    cluster
+        .run_command(&["catalog", "accept-loss", &first_incarnation])
+        .await?;
     cluster.finish()
 }
 
@@ -214,7 +223,9 @@ async fn status_reports_the_commits_that_a_restore_lost_until_they_are_restored_
 async fn gateway_that_missed_a_restore_refuses_the_old_quorum() -> Result<()> {
     let mut cluster = TestCluster::start(&build_restore_options().with_gateways(2)).await?;
     let backup_file = format_path(&cluster.get_directory().join("backup"));
-    (cluster.run_command(&["catalog", "backup", "--output", &backup_file])).await?;
+    cluster
+        .run_command(&["catalog", "backup", "--output", &backup_file])
+        .await?;
     cluster.kill_processes(&["gateway1"])?;
     let replicas = cluster.list_names(Role::Catalog);
     for name in &replicas {
@@ -247,11 +258,18 @@ async fn nodes_remember_a_grant_that_the_trust_and_the_catalog_have_lost() -> Re
     let records_path = cluster.get_directory().join("root/records.toml");
     let records = std::fs::read(&records_path)?;
     let backup_file = format_path(&cluster.get_directory().join("backup"));
-    (cluster.run_command(&["catalog", "backup", "--output", &backup_file])).await?;
+    cluster
+        .run_command(&["catalog", "backup", "--output", &backup_file])
+        .await?;
     let replace_operator = async |cluster: &TestCluster, old| {
-        let is_up = |it: &OperatorStatus| it.name == "standby" && it.up_node_count > 0;
-        (cluster.wait_for("the standby", |it| it.operators.iter().any(is_up))).await?;
-        (cluster.run_command(&["operator", "replace", old, "--with", "standby"])).await
+        let is_up =
+            |operator: &OperatorStatus| operator.name == "standby" && operator.up_node_count > 0;
+        cluster
+            .wait_for("the standby", |status| status.operators.iter().any(is_up))
+            .await?;
+        cluster
+            .run_command(&["operator", "replace", old, "--with", "standby"])
+            .await
     };
     replace_operator(&cluster, "op0").await?;
     cluster.wait_until_repaired().await?;
@@ -306,7 +324,7 @@ async fn wait_for_lost_incarnation(cluster: &TestCluster) -> Result<String> {
         })
     };
     let status = cluster
-        .wait_for("lost commits", |it| find_incarnation(it).is_some())
+        .wait_for("lost commits", |status| find_incarnation(status).is_some())
         .await?;
     Ok(find_incarnation(&status).expect("the wait has ended"))
 }

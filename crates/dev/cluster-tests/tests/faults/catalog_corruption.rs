@@ -6,6 +6,9 @@ use coravel_cluster_tests::{TestCluster, TestOptions};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::process::Command;
+use std::time::{Duration, Instant};
+
+const DETECTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn flipped_keys_on_the_running_leader_hide_no_object() -> Result<()> {
@@ -15,17 +18,26 @@ async fn flipped_keys_on_the_running_leader_hide_no_object() -> Result<()> {
     let objects = cluster.put_objects("patient-scan", [100; 60]).await?;
     let leader = cluster.find_leader().await?;
     let path = cluster.get_process(&leader)?.data_dir.join("state.redb");
-    let file = File::options().write(true).open(&path)?;
+    let file = File::options().read(true).write(true).open(&path)?;
     let stored_prefix = b"patient-scan".map(|byte| byte + 1);
-    for (offset, window) in (0..).zip(fs::read(&path)?.windows(stored_prefix.len())) {
-        if window == stored_prefix {
-            file.write_all_at(&[window[0] ^ 1], offset)?;
+    // The rows leave the write buffer at the next checkpoint. A flipped key matches no more.
+    let deadline = Instant::now() + DETECTION_TIMEOUT;
+    while !cluster.read_log(&leader)?.contains("fails its checksum") {
+        assert!(
+            Instant::now() < deadline,
+            "no fault within {DETECTION_TIMEOUT:?}"
+        );
+        let mut contents = vec![0; file.metadata()?.len() as usize];
+        let size = file.read_at(&mut contents, 0)?;
+        for (offset, window) in (0..).zip(contents[..size].windows(stored_prefix.len())) {
+            if window == stored_prefix {
+                file.write_all_at(&[window[0] ^ 1], offset)?;
+            }
         }
+        cluster.check_objects(&objects).await?;
     }
-    cluster.check_objects(&objects).await?;
 
     cluster.stop_processes(&[&leader])?;
-    assert!(cluster.read_log(&leader)?.contains("fails its checksum"));
     cluster.start_and_wait(&[&leader]).await?;
     cluster.wait_for_catalog_voters().await?;
     let refill_count = cluster.read_metric(&leader, "catalog_refills_total");

@@ -33,7 +33,9 @@ async fn wait_for_put_error(cluster: &TestCluster, cause: &str) -> Result<()> {
         let result = cluster.s3[0].put_object("refused", vec![1; 1000]).await;
         let message = result.err().map(|error| error.to_string());
         ensure!(
-            message.as_ref().is_some_and(|it| it.contains(cause)),
+            message
+                .as_ref()
+                .is_some_and(|message| message.contains(cause)),
             "{message:?}"
         );
         Ok(())
@@ -43,7 +45,9 @@ async fn wait_for_put_error(cluster: &TestCluster, cause: &str) -> Result<()> {
 
 async fn finish_without_problems(cluster: TestCluster) -> Result<()> {
     let objects = preload_objects(&cluster, "object", 4).await?;
-    (cluster.wait_for("no problem", |it| it.processes.problem_count == 0)).await?;
+    cluster
+        .wait_for("no problem", |status| status.processes.problem_count == 0)
+        .await?;
     finish_with_objects(cluster, &objects).await
 }
 
@@ -99,7 +103,9 @@ async fn wrong_keyring() -> Result<()> {
         .run_command(&["keyring", "create", "--file", &other])
         .await?;
     let backup = format!("{other}.backup");
-    (cluster.run_command(&["keyring", "backup", "--file", &other, "--output", &backup])).await?;
+    cluster
+        .run_command(&["keyring", "backup", "--file", &other, "--output", &backup])
+        .await?;
     cluster.kill_processes(&["gateway0"])?;
     let config_file = cluster.get_process("gateway0")?.config_file.clone();
     let config = fs::read(&config_file)?;
@@ -157,13 +163,15 @@ async fn duplicate_of_a_node_is_reported_and_the_original_returns() -> Result<()
     let mut command = tokio::process::Command::new(&original.command[0]);
     command.args(["node", "--config"]).arg(config_file);
     let mut duplicate = command.stderr(Stdio::null()).kill_on_drop(true).spawn()?;
-    let status = (cluster.wait_for("the report", |it| it.processes.problem_count > 0)).await?;
+    let status = cluster
+        .wait_for("the report", |status| status.processes.problem_count > 0)
+        .await?;
     let problem = &status.processes.problems[0];
     assert_eq!(problem.process, original.identity.to_string());
     assert!(problem.description.contains("two processes"), "{problem:?}");
     duplicate.kill().await?;
-    wait_for_node(&cluster, "op2-node0", "the original", |it| {
-        it.disk_health.is_some()
+    wait_for_node(&cluster, "op2-node0", "the original", |node| {
+        node.disk_health.is_some()
     })
     .await?;
     let address = original.listen_address.to_string();
@@ -172,7 +180,7 @@ async fn duplicate_of_a_node_is_reported_and_the_original_returns() -> Result<()
         ensure!(
             map.nodes
                 .values()
-                .any(|it| it.registration.address == address)
+                .any(|node| node.registration.address == address)
         );
         cluster.verify_objects(objects.keys()).await
     })

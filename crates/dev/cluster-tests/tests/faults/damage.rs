@@ -78,18 +78,22 @@ async fn audit_names_an_operator_that_discards_data_while_it_reports_complete() 
     let projections = list_projections(&cluster.get_process("op4-node0")?.data_dir);
     projections
         .iter()
-        .try_for_each(|it| it.remove().map(drop))?;
+        .try_for_each(|projection| projection.remove().map(drop))?;
 
     let status = cluster
-        .wait_for("an audit failure", |it| {
-            find_operator(it, "op4").audit_failure_count > 0
+        .wait_for("an audit failure", |status| {
+            find_operator(status, "op4").audit_failure_count > 0
         })
         .await?;
-    for operator in status.operators.iter().filter(|it| it.name != "op4") {
+    for operator in status
+        .operators
+        .iter()
+        .filter(|operator| operator.name != "op4")
+    {
         assert_eq!(operator.audit_failure_count, 0, "{}", operator.name);
     }
     wait_until("the restored projections", async || {
-        Ok(projections.iter().all(|it| it.exists()))
+        Ok(projections.iter().all(|projection| projection.exists()))
     })
     .await?;
     finish_with_objects(cluster, &objects).await
@@ -127,8 +131,8 @@ async fn audit_finding_ends_although_the_reporting_gateway_restarted() -> Result
     cluster.kill_processes(&helpers)?;
     list_projections(&cluster.get_process("op4-node0")?.data_dir)[0].remove()?;
     cluster
-        .wait_for("an audit failure", |it| {
-            find_operator(it, "op4").audit_failure_count > 0
+        .wait_for("an audit failure", |status| {
+            find_operator(status, "op4").audit_failure_count > 0
         })
         .await?;
 
@@ -212,7 +216,9 @@ async fn wrong_bytes_in_different_stripes_of_two_operators_are_restored_beside_a
                 let block_size = contents.len() / (SEGMENT_SIZE / STRIPE_SIZE);
                 for stripe in stripes {
                     let bytes = contents[block_size * stripe + block_size / 2..].iter_mut();
-                    (bytes.zip(POLYNOMIAL.to_le_bytes())).for_each(|(byte, mask)| *byte ^= mask);
+                    bytes
+                        .zip(POLYNOMIAL.to_le_bytes())
+                        .for_each(|(byte, mask)| *byte ^= mask);
                 }
             })?;
             originals.push((projection, original));
@@ -223,8 +229,11 @@ async fn wrong_bytes_in_different_stripes_of_two_operators_are_restored_beside_a
         let mut originals = originals.iter();
         Ok(
             count_projections(&cluster, &["op0-node0"])? == objects.len()
-                && originals
-                    .all(|(it, original)| it.read_contents().is_ok_and(|it| it == *original)),
+                && originals.all(|(projection, original)| {
+                    projection
+                        .read_contents()
+                        .is_ok_and(|contents| contents == *original)
+                }),
         )
     })
     .await?;
@@ -239,15 +248,18 @@ async fn irreparable_object_is_named_stops_no_other_and_ends_with_its_deletion()
     let lost_key = "object4";
     objects.remove(lost_key);
     for name in ["op1-node0", "op2-node0"] {
-        (cluster.find_projections(name, lost_key).await?.iter())
-            .try_for_each(|it| it.remove().map(drop))?;
+        cluster
+            .find_projections(name, lost_key)
+            .await?
+            .iter()
+            .try_for_each(|projection| projection.remove().map(drop))?;
     }
     cluster.wipe_processes(&["op0-node0"])?;
     cluster.replace_operator("op0", "successor").await?;
 
     let status = cluster
-        .wait_for("the object's name", |it| {
-            !it.unrecoverable_objects.is_empty()
+        .wait_for("the object's name", |status| {
+            !status.unrecoverable_objects.is_empty()
         })
         .await?;
     assert!(!status.full_redundancy && find_operator(&status, "successor").rebuilding);
@@ -256,7 +268,7 @@ async fn irreparable_object_is_named_stops_no_other_and_ends_with_its_deletion()
     })
     .await?;
     let status = cluster
-        .wait_for("one name", |it| it.unrecoverable_objects.len() == 1)
+        .wait_for("one name", |status| status.unrecoverable_objects.len() == 1)
         .await?;
     assert_eq!(status.unrecoverable_objects[0].key, lost_key);
     assert!(cluster.run_command(&["status"]).await?.contains(lost_key));
@@ -284,12 +296,13 @@ async fn status_is_not_full_while_a_wiped_or_rolled_back_node_lacks_data() -> Re
     cluster.save_disk(name).await?;
     objects.extend(preload_objects(&cluster, "new", 100).await?);
     for is_wiped in [false, true] {
-        match is_wiped {
-            true => cluster.wipe_processes(&[name])?,
-            false => cluster.roll_back_disk(name)?,
+        if is_wiped {
+            cluster.wipe_processes(&[name])?
+        } else {
+            cluster.roll_back_disk(name)?
         }
-        let status = wait_for_node(&cluster, name, "the node to be down", |it| {
-            it.disk_health.is_none()
+        let status = wait_for_node(&cluster, name, "the node to be down", |node| {
+            node.disk_health.is_none()
         })
         .await?;
         assert!(!status.full_redundancy);
@@ -299,7 +312,7 @@ async fn status_is_not_full_while_a_wiped_or_rolled_back_node_lacks_data() -> Re
         assert!(!cluster.wait_for_catalog_voters().await?.full_redundancy);
         cluster.start_processes(&[name])?;
         let status = cluster
-            .wait_for("full redundancy", |it| it.full_redundancy)
+            .wait_for("full redundancy", |status| status.full_redundancy)
             .await?;
         cluster.pause_processes(&[name])?;
         assert_eq!(
@@ -330,7 +343,7 @@ async fn boundary_sizes_repair_to_the_same_bytes_and_decode_from_all_subsets() -
         cluster
             .put_objects(
                 "boundary",
-                boundaries.into_iter().flat_map(|it| it - 1..=it + 1),
+                boundaries.into_iter().flat_map(|size| size - 1..=size + 1),
             )
             .await?,
     );

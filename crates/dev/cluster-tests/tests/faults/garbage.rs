@@ -19,8 +19,8 @@ const SETTINGS: [&str; 3] = [
 /// Waits until each node holds exactly the catalog's number of live segments.
 async fn wait_for_collection(cluster: &TestCluster, segment_count: usize) -> Result<()> {
     cluster
-        .wait_for("the segment count", |it| {
-            it.segment_count == segment_count as u64
+        .wait_for("the segment count", |status| {
+            status.segment_count == segment_count as u64
         })
         .await?;
     for name in cluster.list_names(Role::Node) {
@@ -67,10 +67,12 @@ async fn superseded_deleted_and_aborted_data_is_collected_also_on_a_node_that_wa
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn data_of_a_killed_gateway_and_of_an_expired_upload_is_collected() -> Result<()> {
-    let options = (TestOptions::default().with_settings(&SETTINGS)).with_settings(&[
-        "catalog.monitor.lease_timeout=15s",
-        "catalog.monitor.upload_timeout=10s",
-    ]);
+    let options = TestOptions::default()
+        .with_settings(&SETTINGS)
+        .with_settings(&[
+            "catalog.monitor.lease_timeout=15s",
+            "catalog.monitor.upload_timeout=10s",
+        ]);
     let mut cluster = TestCluster::start(&options).await?;
     let s3 = cluster.s3[0].clone();
     let objects = cluster.put_objects("kept", [1000; 3]).await?;
@@ -115,6 +117,7 @@ async fn catalog_outage_and_failed_scan_delete_nothing() -> Result<()> {
     let mut cluster = TestCluster::start(&options).await?;
     let objects = preload_objects(&cluster, "object", 40).await?;
     let nodes = cluster.list_names(Role::Node);
+    let live_segment_count = count_projections(&cluster, &nodes[..1])? as u64;
     // A sweep lists a group again only while it has a projection that is not live.
     preload_objects(&cluster, "deleted", 1).await?;
     let path = cluster.find_projections(&nodes[0], "deleted0").await?[0].find_file()?;
@@ -144,6 +147,13 @@ async fn catalog_outage_and_failed_scan_delete_nothing() -> Result<()> {
     cluster.network.heal_processes(&nodes);
     cluster.start_and_wait(&replicas).await?;
     cluster.wait_until_repaired().await?;
+    // The long grace period would hide a segment that the catalog has wrongly superseded.
+    cluster
+        .wait_for("the segment count", |status| {
+            status.segment_count == live_segment_count
+        })
+        .await?;
+    assert_eq!(count_projections(&cluster, &nodes)?, projection_count);
     for name in &nodes {
         assert_eq!(
             cluster

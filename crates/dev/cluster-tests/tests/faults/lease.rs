@@ -54,9 +54,12 @@ async fn lease_expires_without_three_operators_and_returns_with_them() -> Result
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn processes_that_start_without_a_lease_say_so() -> Result<()> {
     let mut cluster = start_with_short_lease().await?;
-    let output = (cluster.run_command(&["catalog", "accept-loss", "--unfenced"])).await?;
+    let output = cluster
+        .run_command(&["catalog", "accept-loss", "--unfenced"])
+        .await?;
     assert!(output.contains("nothing changed"), "{output}");
 
+    cluster.put_objects("intact", [1000]).await?;
     let nodes = cluster.list_names(Role::Node);
     cluster.kill_processes(&["gateway0"])?;
     cluster.kill_processes(&nodes)?;
@@ -84,9 +87,11 @@ async fn processes_that_start_without_a_lease_say_so() -> Result<()> {
             "waiting for the catalog's lease",
             "UNREACHABLE",
             "not verified",
+            "fewer than four",
+            "UNKNOWN until the catalog has its lease",
         ]
         .map(|text| status.matches(text).count());
-        ensure!(counts == [2, 4, 0], "{status}");
+        ensure!(counts == [2, 4, 0, 0, 1], "{status}");
         Ok(())
     })
     .await?;
@@ -105,7 +110,9 @@ async fn restarted_catalog_counts_no_new_disk_until_it_starts_unfenced() -> Resu
     cluster.start_processes(&THREE_NODES)?;
     cluster.start_processes(&replicas)?;
     wait_for_missing_lease(&cluster, "after its restore or restart").await?;
-    (cluster.run_command(&["catalog", "accept-loss", "--unfenced"])).await?;
+    cluster
+        .run_command(&["catalog", "accept-loss", "--unfenced"])
+        .await?;
     cluster.wait_until_ready(&THREE_NODES).await?;
     wait_for_replica_metric(&cluster, "catalog_lease_remaining_seconds", true).await?;
     cluster.finish()
@@ -118,7 +125,9 @@ async fn backup_of_an_unfenced_catalog_needs_a_fence_after_its_restore() -> Resu
     wait_for_missing_lease(&cluster, "3 are absent").await?;
     cluster.accept_unfenced_restore().await?;
     let backup_file = format_path(&cluster.get_directory().join("backup"));
-    (cluster.run_command(&["catalog", "backup", "--output", &backup_file])).await?;
+    cluster
+        .run_command(&["catalog", "backup", "--output", &backup_file])
+        .await?;
     cluster.start_and_wait(&THREE_NODES).await?;
     wait_for_replica_metric(&cluster, "catalog_lease_remaining_seconds", true).await?;
 
@@ -136,7 +145,9 @@ async fn restore_gains_replicas_beside_an_old_replica_with_later_commits() -> Re
     let mut cluster = start_with_short_lease().await?;
     let objects = preload_objects(&cluster, "object", 4).await?;
     let backup_file = format_path(&cluster.get_directory().join("backup"));
-    (cluster.run_command(&["catalog", "backup", "--output", &backup_file])).await?;
+    cluster
+        .run_command(&["catalog", "backup", "--output", &backup_file])
+        .await?;
     cluster.wipe_processes(&["catalog0"])?;
     // A restore refuses while an old replica answers.
     let old_replicas = ["catalog1", "catalog2", "catalog3", "catalog4"];

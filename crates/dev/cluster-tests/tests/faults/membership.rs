@@ -70,7 +70,9 @@ async fn replaced_operator_that_returns_is_a_source_until_it_is_released() -> Re
     cluster.kill_processes(&["op0-node0", "op1-node0", "op2-node0"])?;
     cluster.replace_operator("op0", "successor").await?;
     let status = cluster
-        .wait_for("parked repairs", |it| it.repair.unrecoverable_count > 0)
+        .wait_for("parked repairs", |status| {
+            status.repair.unrecoverable_count > 0
+        })
         .await?;
     assert!(find_operator(&status, "successor").rebuilding && !status.full_redundancy);
 
@@ -87,8 +89,8 @@ async fn replaced_operator_that_returns_is_a_source_until_it_is_released() -> Re
 
     cluster.start_processes(&["successor-node0"])?;
     cluster
-        .wait_for("the rebuild", |it| {
-            !find_operator(it, "successor").rebuilding
+        .wait_for("the rebuild", |status| {
+            !find_operator(status, "successor").rebuilding
         })
         .await?;
     assert_eq!(

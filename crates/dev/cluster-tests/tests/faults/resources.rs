@@ -122,8 +122,8 @@ async fn failed_disks_are_reported_and_acknowledge_nothing() -> Result<()> {
     cluster.resume_processes(&TWO_NODES)?;
     check_refusal(cluster.s3[0].put_object("refused", vec![1; 1000]).await)?;
     for name in TWO_NODES {
-        wait_for_node(&cluster, name, "a failed disk", |it| {
-            it.disk_health == Some(DiskHealth::Failed)
+        wait_for_node(&cluster, name, "a failed disk", |node| {
+            node.disk_health == Some(DiskHealth::Failed)
         })
         .await?;
     }

@@ -17,7 +17,7 @@ async fn status_lists_exactly_the_objects_that_cannot_be_read() -> Result<()> {
     let status = cluster
         .wait_for("four nodes down", |status| {
             let nodes = status.nodes.iter();
-            nodes.filter(|it| it.disk_health.is_none()).count() == names.len()
+            nodes.filter(|node| node.disk_health.is_none()).count() == names.len()
         })
         .await?;
     let counts = status.segments_by_reachable_projections;
@@ -86,7 +86,9 @@ async fn status_names_the_full_disk_that_stalls_a_rebuild() -> Result<()> {
     cluster.set_config_value(name, "node.capacity_bytes", 1 << 20)?;
     cluster.start_and_wait(&[name]).await?;
     cluster
-        .wait_for("a blocked repair", |it| it.repair_blocking_nodes.len() == 1)
+        .wait_for("a blocked repair", |status| {
+            status.repair_blocking_nodes.len() == 1
+        })
         .await?;
     let text = cluster.run_command(&["status"]).await?;
     assert!(

@@ -40,7 +40,10 @@ pub fn count_projections(cluster: &TestCluster, names: &[impl AsRef<str>]) -> Re
 }
 
 pub fn find_operator<'a>(status: &'a ClusterStatus, name: &str) -> &'a OperatorStatus {
-    let operator = status.operators.iter().find(|it| it.name == name);
+    let operator = status
+        .operators
+        .iter()
+        .find(|operator| operator.name == name);
     operator.expect("the operator is enrolled")
 }
 
@@ -52,7 +55,10 @@ pub async fn wait_for_node(
 ) -> Result<ClusterStatus> {
     let identity = cluster.get_process(name)?.identity;
     let waiting = cluster.wait_for(condition, |status| {
-        (status.nodes.iter()).any(|node| Identity::Node(node.id) == identity && is_satisfied(node))
+        status
+            .nodes
+            .iter()
+            .any(|node| Identity::Node(node.id) == identity && is_satisfied(node))
     });
     waiting.await.with_context(|| name.to_owned())
 }
@@ -60,7 +66,7 @@ pub async fn wait_for_node(
 pub fn check_refusal(result: Result<impl Debug, S3Error>) -> Result<()> {
     let is_refused = result
         .as_ref()
-        .is_err_and(|it| it.get_status() == Some(503));
+        .is_err_and(|error| error.get_status() == Some(503));
     ensure!(is_refused, "expected 503, got {result:?}");
     Ok(())
 }
@@ -69,7 +75,7 @@ pub async fn check_absence(cluster: &TestCluster, key: &str) -> Result<()> {
     let result = cluster.s3[0].get_object(key).await.map(|body| body.len());
     let is_absent = result
         .as_ref()
-        .is_err_and(|it| it.get_status() == Some(404));
+        .is_err_and(|error| error.get_status() == Some(404));
     ensure!(is_absent, "expected 404 for {key}, got {result:?}");
     Ok(())
 }

@@ -3,7 +3,7 @@
 use crate::support::*;
 use anyhow::{Context, Result, ensure};
 use coravel_cluster_tests::history::check_history;
-use coravel_cluster_tests::{Release, TestCluster, TestOptions, wait_until};
+use coravel_cluster_tests::{ReleaseVersion, TestCluster, TestOptions, wait_until};
 use coravel_devcluster::Role;
 use coravel_protocol::catalog::CatalogReply;
 use coravel_protocol::command::{Command, Mutation, MutationOrder, Operation, RequestId};
@@ -18,7 +18,7 @@ use std::time::Duration;
 
 const FINALIZE: [&str; 2] = ["upgrade", "finalize"];
 
-async fn start_old_cluster(release: Release) -> Result<TestCluster> {
+async fn start_old_cluster(release: ReleaseVersion) -> Result<TestCluster> {
     let options = TestOptions::default().with_gateways(2);
     TestCluster::start(&options.with_release(release)).await
 }
@@ -78,14 +78,18 @@ async fn check_level_7_refusals(cluster: &TestCluster) -> Result<()> {
 async fn upgrade_processes(cluster: &mut TestCluster, load: &mut Load) -> Result<()> {
     let [replicas, nodes, gateways] = Role::ALL.map(|role| cluster.list_names(role));
     for names in [&nodes[..3], &replicas, &nodes[3..]] {
-        cluster.install_release(names, Release::Current).await?;
+        cluster
+            .install_release(names, ReleaseVersion::Current)
+            .await?;
     }
     check_blockers(cluster, &gateways).await?;
     // A request is recorded when it ends, and a gateway retries a failing lookup for seconds.
     drop(load.workload.suspend_clients().await);
     load.check_availability()?;
     // The workload has no load balancer, so the requests to a stopped gateway fail.
-    cluster.install_release(&gateways, Release::Current).await
+    cluster
+        .install_release(&gateways, ReleaseVersion::Current)
+        .await
 }
 
 async fn stop_load_and_check_history(cluster: &TestCluster, load: &Load) -> Result<()> {
@@ -98,15 +102,15 @@ async fn stop_load_and_check_history(cluster: &TestCluster, load: &Load) -> Resu
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn oldest_release_upgrades_finalizes_and_rebuilds_under_load() -> Result<()> {
-    check_upgrade_and_rebuild(Release::Oldest, 6).await
+    check_upgrade_and_rebuild(ReleaseVersion::Oldest, 6).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn previous_release_upgrades_finalizes_and_rebuilds_under_load() -> Result<()> {
-    check_upgrade_and_rebuild(Release::Previous, 8).await
+    check_upgrade_and_rebuild(ReleaseVersion::Previous, 9).await
 }
 
-async fn check_upgrade_and_rebuild(release: Release, old_level: u32) -> Result<()> {
+async fn check_upgrade_and_rebuild(release: ReleaseVersion, old_level: u32) -> Result<()> {
     let mut cluster = start_old_cluster(release).await?;
     let objects = preload_objects(&cluster, "object", 8).await?;
     let mut load = Load::start(&cluster);
@@ -114,22 +118,23 @@ async fn check_upgrade_and_rebuild(release: Release, old_level: u32) -> Result<(
 
     let summary = cluster.wait_for("a status", |_| true).await?.processes;
     let levels = [summary.feature_level, summary.available_feature_level];
-    assert_eq!(levels, [old_level, 9].map(FeatureLevel));
+    assert_eq!(levels, [old_level, 10].map(FeatureLevel));
     let text = cluster.run_command(&["status"]).await?;
     assert!(
-        text.contains("`coravel upgrade finalize` turns on level 9"),
+        text.contains("`coravel upgrade finalize` turns on level 10"),
         "{text}"
     );
-    for expected in [&format!("from {old_level} to 9"), "level 9 is already on"] {
+    for expected in [&format!("from {old_level} to 10"), "level 10 is already on"] {
         let text = cluster.run_command(&FINALIZE).await?;
         assert!(text.contains(expected), "{text}");
     }
     let process_count = cluster.get_description().processes.len() as u32;
     let condition = "a health report of every process";
-    (cluster.wait_for(condition, |it| {
-        it.processes.health_report_count == process_count
-    }))
-    .await?;
+    cluster
+        .wait_for(condition, |status| {
+            status.processes.health_report_count == process_count
+        })
+        .await?;
 
     cluster.wipe_processes(&cluster.list_node_names("op1")?)?;
     cluster.replace_operator("op1", "op6").await?;
@@ -143,7 +148,7 @@ async fn check_upgrade_and_rebuild(release: Release, old_level: u32) -> Result<(
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn unfinalized_cluster_rolls_back_under_load() -> Result<()> {
-    let mut cluster = start_old_cluster(Release::Oldest).await?;
+    let mut cluster = start_old_cluster(ReleaseVersion::Oldest).await?;
     let mut objects = preload_objects(&cluster, "before-upgrade", 4).await?;
     let mut load = Load::start(&cluster);
     upgrade_processes(&mut cluster, &mut load).await?;
@@ -159,22 +164,30 @@ async fn unfinalized_cluster_rolls_back_under_load() -> Result<()> {
 
     let first_names = ["op2-node0", "catalog1", "catalog3", "gateway1"];
     cluster
-        .install_release(&first_names, Release::Oldest)
+        .install_release(&first_names, ReleaseVersion::Oldest)
         .await?;
-    let snapshot_count = (cluster.read_metric("catalog1", "catalog_snapshots_installed")).await?;
+    let snapshot_count = cluster
+        .read_metric("catalog1", "catalog_snapshots_installed")
+        .await?;
     assert_eq!(snapshot_count, 0.0);
     // An emptied replica of release 0.6.0 refills from the others.
     cluster.wipe_processes(&["catalog3"])?;
     cluster.start_and_wait(&["catalog3"]).await?;
     check_blockers(&cluster, &first_names).await?;
     let releases = cluster.wait_for_catalog_voters().await?.processes.releases;
-    let counts = (releases.iter()).map(|it| [it.replica_count, it.node_count, it.gateway_count]);
+    let counts = releases.iter().map(|release| {
+        [
+            release.replica_count,
+            release.node_count,
+            release.gateway_count,
+        ]
+    });
     assert_eq!(Vec::from_iter(counts), [[2, 1, 1], [3, 5, 1]]);
 
     let mut other_names = Role::ALL.map(|role| cluster.list_names(role)).concat();
     other_names.retain(|name| !first_names.contains(&name.as_str()));
     cluster
-        .install_release(&other_names, Release::Oldest)
+        .install_release(&other_names, ReleaseVersion::Oldest)
         .await?;
     stop_load_and_check_history(&cluster, &load).await?;
     finish_with_objects(cluster, &objects).await
@@ -182,18 +195,21 @@ async fn unfinalized_cluster_rolls_back_under_load() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn process_that_is_down_blocks_finalize_until_it_is_upgraded_or_revoked() -> Result<()> {
-    let mut cluster = start_old_cluster(Release::Oldest).await?;
+    let mut cluster = start_old_cluster(ReleaseVersion::Oldest).await?;
     let names = Role::ALL.map(|role| cluster.list_names(role)).concat();
     let old_names = ["catalog4", "op5-node0", "gateway1"];
     cluster.kill_processes(&old_names)?;
-    let new_names: Vec<_> = (names.iter().filter(|it| !old_names.contains(&it.as_str()))).collect();
-    cluster.set_binary(&new_names, &Release::Current.find_binary()?)?;
+    let new_names: Vec<_> = names
+        .iter()
+        .filter(|name| !old_names.contains(&name.as_str()))
+        .collect();
+    cluster.set_binary(&new_names, &ReleaseVersion::Current.find_binary()?)?;
     cluster.stop_processes(&new_names)?;
     cluster.start_and_wait(&new_names).await?;
     check_blockers(&cluster, &old_names).await?;
 
     cluster
-        .install_release(&old_names[..2], Release::Current)
+        .install_release(&old_names[..2], ReleaseVersion::Current)
         .await?;
     check_blockers(&cluster, &old_names[2..]).await?;
     let identity = cluster.get_process("gateway1")?.identity.to_string();
@@ -207,7 +223,7 @@ async fn process_that_is_down_blocks_finalize_until_it_is_upgraded_or_revoked() 
         cluster
             .run_command(&FINALIZE)
             .await?
-            .contains("from 6 to 9")
+            .contains("from 6 to 10")
     );
     cluster.finish()
 }
@@ -220,23 +236,26 @@ async fn process_that_is_too_old_for_the_cluster_exits_and_says_why() -> Result<
         cluster
             .run_command(&FINALIZE)
             .await?
-            .contains("level 9 is already on")
+            .contains("level 10 is already on")
     );
     let names = ["catalog2", "op1-node0", "op2-node0", "gateway0"];
     cluster.stop_processes(&names)?;
     cluster.wipe_processes(&["op1-node0"])?;
     let projection_count = count_projections(&cluster, &["op2-node0"])?;
-    cluster.set_binary(&names, &Release::Oldest.find_binary()?)?;
+    cluster.set_binary(&names, &ReleaseVersion::Oldest.find_binary()?)?;
     cluster.start_processes(&names)?;
     wait_until("the exits", async || Ok(!cluster.is_any_running(&names)?)).await?;
     for name in names {
         let log = cluster.read_log(name)?;
         // In that release, another thread can still log an event after the error.
         let is_event = |line: &str| line.contains(" INFO ") || line.contains(" WARN ");
-        let last_line = log.lines().rfind(|it| !is_event(it)).unwrap_or_default();
-        let expected = ["feature level 9 is required", "1 to 6"];
+        let last_line = log
+            .lines()
+            .rfind(|line| !is_event(line))
+            .unwrap_or_default();
+        let expected = ["feature level 10 is required", "1 to 6"];
         ensure!(
-            expected.iter().all(|it| last_line.contains(it)),
+            expected.iter().all(|text| last_line.contains(text)),
             "{name}: {last_line}"
         );
     }
@@ -244,7 +263,7 @@ async fn process_that_is_too_old_for_the_cluster_exits_and_says_why() -> Result<
         count_projections(&cluster, &["op2-node0"])?,
         projection_count
     );
-    cluster.set_binary(&names, &Release::Current.find_binary()?)?;
+    cluster.set_binary(&names, &ReleaseVersion::Current.find_binary()?)?;
     cluster.start_and_wait(&names).await?;
     finish_with_objects(cluster, &objects).await
 }
@@ -262,14 +281,17 @@ async fn request_of_a_later_release_gets_an_error_reply() -> Result<()> {
             .send_message(&(999, "a field of variant 999"))
             .await?;
         let message = match process.role {
-            Role::Node => {
-                (stream.receive_message::<NodeReply<()>>().await?).map_err(|it| it.to_string())
-            }
-            _ => (stream.receive_message::<CatalogReply<()>>().await?).map_err(|it| it.to_string()),
+            Role::Node => (stream.receive_message::<NodeReply<()>>().await?)
+                .map_err(|error| error.to_string()),
+            _ => (stream.receive_message::<CatalogReply<()>>().await?)
+                .map_err(|error| error.to_string()),
         };
         let message = message.unwrap_err();
-        let expected = ["feature levels 6 to 9", "does not know the request", "999"];
-        assert!(expected.iter().all(|it| message.contains(it)), "{message}");
+        let expected = ["feature levels 6 to 10", "does not know the request", "999"];
+        assert!(
+            expected.iter().all(|text| message.contains(text)),
+            "{message}"
+        );
     }
     cluster.finish()
 }

@@ -98,9 +98,10 @@ async fn acknowledgement_of_a_lost_disk_does_not_count() -> Result<()> {
             Ok(count_writes().await? == write_count + 4.0)
         })
         .await?;
-        match is_wiped {
-            true => cluster.wipe_processes(&[name])?,
-            false => cluster.roll_back_disk(name)?,
+        if is_wiped {
+            cluster.wipe_processes(&[name])?
+        } else {
+            cluster.roll_back_disk(name)?
         }
         cluster.start_and_wait(&[name]).await?;
         cluster.put_objects(key, [10]).await?;

@@ -52,7 +52,7 @@ async fn running_gateway_rewrites_a_record_whose_copies_are_truncated() -> Resul
     run_access_key(&cluster, &format!("revoke {id}")).await?;
     wait_until("403", async || {
         let error = cluster.s3[0].get_object("absent").await.err();
-        Ok(error.and_then(|it| it.get_status()) == Some(403))
+        Ok(error.and_then(|error| error.get_status()) == Some(403))
     })
     .await?;
     let [copies @ .., lock] = find_record_files(&cluster)?;

@@ -13,8 +13,11 @@ const EXPIRY_METRIC: &str = "certificate_expiry_timestamp_seconds";
 /// Returns the Unix time at which the new certificate expires, once the process uses it.
 pub async fn renew_certificate(cluster: &TestCluster, name: &str, validity: &str) -> Result<f64> {
     let process = cluster.get_process(name)?;
-    let owner =
-        (process.operator.as_ref().or(process.hospital.as_ref())).map_or("", String::as_str);
+    let owner = process
+        .operator
+        .as_ref()
+        .or(process.hospital.as_ref())
+        .map_or("", String::as_str);
     let (index, authority) = match process.identity {
         Identity::Node(id) => (id.index, format!("operators/{owner}")),
         Identity::Gateway(id) => (id.index, format!("hospitals/{owner}")),
@@ -45,7 +48,7 @@ async fn wait_until_expired(expiry_unix_seconds: f64) -> Result<()> {
 async fn wait_until_unwritable(client: &S3Client) -> Result<()> {
     wait_until("a refused write", async || {
         let result = client.put_object("probe", "probe").await;
-        Ok(result.is_err_and(|it| it.get_status().is_some()))
+        Ok(result.is_err_and(|error| error.get_status().is_some()))
     })
     .await
 }
@@ -152,7 +155,7 @@ async fn revoked_node_is_rebuilt_and_revoked_operator_is_replaced() -> Result<()
     cluster
         .wait_for("the revoked node to lose its groups", |status| {
             let mut nodes = status.nodes.iter();
-            nodes.all(|it| Identity::Node(it.id) != revoked || it.group_count == 0)
+            nodes.all(|node| Identity::Node(node.id) != revoked || node.group_count == 0)
         })
         .await?;
     cluster.wait_until_repaired().await?;
@@ -165,7 +168,7 @@ async fn revoked_node_is_rebuilt_and_revoked_operator_is_replaced() -> Result<()
                 && status
                     .operators
                     .iter()
-                    .any(|it| it.name == "op1" && !it.reachable)
+                    .any(|operator| operator.name == "op1" && !operator.reachable)
         })
         .await?;
     // The revoked nodes still run. If they counted, five operators would remain.
@@ -220,7 +223,8 @@ async fn revoked_catalog_leader_is_succeeded() -> Result<()> {
     cluster
         .wait_for("another leader", |status| {
             let mut replicas = status.catalog.replicas.iter();
-            status.catalog.leader != leader && replicas.all(|it| it.is_up == (it.host != leader))
+            status.catalog.leader != leader
+                && replicas.all(|replica| replica.is_up == (replica.host != leader))
         })
         .await?;
     objects.extend(cluster.put_objects("after", OBJECT_SIZES).await?);
@@ -237,7 +241,9 @@ async fn expired_certificate_is_named_by_readiness_status_and_the_s3_error() -> 
         // A connection lasts as long as the certificate of its handshake.
         cluster.restart_process(name)?;
     }
-    (cluster.wait_for("two problems", |it| it.processes.problem_count == 2)).await?;
+    cluster
+        .wait_for("two problems", |status| status.processes.problem_count == 2)
+        .await?;
     let text = cluster.run_command(&["status"]).await?;
     assert_eq!(text.matches(cause).count(), 2, "{text}");
     for name in names {
@@ -256,7 +262,9 @@ async fn expired_certificate_is_named_by_readiness_status_and_the_s3_error() -> 
         renew_certificate(&cluster, name, "2years").await?;
     }
     cluster.wait_until_ready(&names).await?;
-    (cluster.wait_for("no problem", |it| it.processes.problem_count == 0)).await?;
+    cluster
+        .wait_for("no problem", |status| status.processes.problem_count == 0)
+        .await?;
     cluster.finish()
 }
 

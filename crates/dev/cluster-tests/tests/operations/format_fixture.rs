@@ -149,7 +149,7 @@ async fn format_version_1_is_served_repaired_and_salvaged() -> Result<()> {
         "op3-node0",
         "op5-node0",
     ];
-    let paths = paths.map(|it| fixture.join(it).display().to_string());
+    let paths = paths.map(|path| fixture.join(path).display().to_string());
     let mut arguments = vec!["salvage", "--keyring", &paths[0], "--output"];
     arguments.extend(paths[1..].iter().map(String::as_str));
     let error = cluster.run_command(&arguments).await.unwrap_err();
@@ -217,7 +217,9 @@ async fn write_fixture() -> Result<()> {
     ];
     let mut cluster = TestCluster::start(&TestOptions::default().with_settings(&settings)).await?;
     let s3 = cluster.s3[0].with_header("x-amz-tagging", "kind=scan");
-    let s3 = (STORED_HEADERS.iter()).fold(s3, |s3, (name, value)| s3.with_header(name, value));
+    let s3 = STORED_HEADERS
+        .iter()
+        .fold(s3, |s3, (name, value)| s3.with_header(name, value));
     let mut digests = BTreeMap::new();
     let mut put_object = async |key: &str, size: usize| {
         let body = generate_content(size as u64, size);
@@ -260,7 +262,9 @@ async fn write_fixture() -> Result<()> {
 
     let access = cluster.get_s3_config("gateway0")?;
     let processes = cluster.get_description().processes.iter();
-    let identities = processes.map(|it| (it.name.clone(), it.identity)).collect();
+    let identities = processes
+        .map(|process| (process.name.clone(), process.identity))
+        .collect();
     let index = FixtureIndex {
         identities,
         access_key: access.access_key,
@@ -283,7 +287,7 @@ async fn write_fixture() -> Result<()> {
     ];
     let data_dirs: Vec<_> = list_stateful_names(&cluster)
         .iter()
-        .map(|it| format!("{it}/data"))
+        .map(|name| format!("{name}/data"))
         .collect();
     arguments.extend(data_dirs.iter().map(String::as_str));
     run_tar(cluster.get_directory(), &arguments)?;

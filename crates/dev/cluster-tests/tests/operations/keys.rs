@@ -111,7 +111,7 @@ async fn lost_gateway_is_replaced_from_the_backup() -> Result<()> {
     ensure!(
         result
             .as_ref()
-            .is_err_and(|it| it.get_status() >= Some(500)),
+            .is_err_and(|error| error.get_status() >= Some(500)),
         "expected 5xx, got {result:?}"
     );
 

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 const ALERT_RULES: &str = include_str!("../../../../../deploy/prometheus/alerts.yml");
 const DASHBOARD: &str = include_str!("../../../../../deploy/grafana/dashboard.json");
-const MANUAL: &str = include_str!("../../../../../docs/monitoring.md");
+const MANUAL: &str = include_str!("../../../../../docs/reference/metrics.md");
 
 /// Omits prefixes such as `coravel_node_`.
 fn find_metric_names(text: &str) -> BTreeSet<&str> {
@@ -23,7 +23,10 @@ async fn scrape_samples(cluster: &TestCluster, names: &[String]) -> Result<Strin
     let mut samples = String::new();
     for name in names {
         let text = cluster.scrape_metrics(name).await?;
-        samples.extend(text.split_inclusive('\n').filter(|it| !it.starts_with('#')));
+        samples.extend(
+            text.split_inclusive('\n')
+                .filter(|line| !line.starts_with('#')),
+        );
     }
     Ok(samples)
 }

@@ -7,11 +7,12 @@ use crate::format_fixture::{compute_digest, run_tar};
 use crate::support::*;
 use anyhow::{Context, Result, bail, ensure};
 use coravel_cluster_tests::{
-    BUCKET, Release, TestCluster, TestOptions, generate_content, retry_until_ok, wait_until,
+    BUCKET, ReleaseVersion, TestCluster, TestOptions, generate_content, retry_until_ok, wait_until,
 };
 use coravel_devcluster::{ClusterOptions, DevCluster, Role};
 use coravel_protocol::command::CatalogPosition;
 use coravel_protocol::status::ClusterStatus;
+use coravel_protocol::versions::BucketChange;
 use coravel_s3_client::{S3Client, S3Config};
 use coravel_types::{FeatureLevel, FeatureRange, GatewayId, Identity, NodeState};
 use serde::Deserialize;
@@ -52,6 +53,9 @@ struct FixtureIndex {
     /// The digests of the key `locked` in the bucket `locked`, by version ID.
     #[serde(default)]
     locked_versions: Digests,
+    /// All objects of the bucket `sealed`, which has had erasures. A lifecycle rule covers them.
+    #[serde(default)]
+    sealed_objects: Digests,
     upload_id: String,
     last_part_etag: String,
 }
@@ -66,7 +70,7 @@ struct AccessKey {
 /// are those of a new cluster of the same size.
 async fn extract_cluster(
     fixture: Fixture,
-    release: Release,
+    release: ReleaseVersion,
 ) -> Result<(TestCluster, FixtureIndex)> {
     let mut cluster = TestCluster::start(&TestOptions::default()).await?;
     for operator in ["op0", "op1"] {
@@ -120,7 +124,7 @@ async fn extract_cluster(
             ));
         }
     }
-    let config_files = processes.iter().map(|it| it.config_file.clone());
+    let config_files = processes.iter().map(|process| process.config_file.clone());
     for path in config_files.chain([description_file.clone(), directory.join("admin.toml")]) {
         let text = fs::read_to_string(&path)?;
         fs::write(
@@ -239,6 +243,24 @@ async fn check_locked_versions(cluster: &TestCluster, index: &FixtureIndex) -> R
     Ok(())
 }
 
+async fn check_sealed_objects(cluster: &TestCluster, index: &FixtureIndex) -> Result<()> {
+    let Some(key) = index.sealed_objects.keys().next() else {
+        return Ok(());
+    };
+    let s3 = S3Client::new(&cluster.get_s3_config("gateway0")?, "sealed")?;
+    let page = s3.list_objects("", None).await?;
+    let keys = Vec::from_iter(page.objects.iter().map(|object| &object.key));
+    assert_eq!(keys, Vec::from_iter(index.sealed_objects.keys()));
+    check_digests(&s3, &index.sealed_objects).await?;
+    retry_until_ok("the expiry date", async || {
+        let response = s3.head_object(key).await?;
+        let text = response.get_header("x-amz-expiration").unwrap_or_default();
+        ensure!(text.contains("century"), "x-amz-expiration={text}");
+        Ok(())
+    })
+    .await
+}
+
 /// Returns the key and the digest of the object.
 async fn complete_upload(s3: &S3Client, index: &FixtureIndex) -> Result<(String, String)> {
     let (key, upload) = ("unfinished", &index.upload_id);
@@ -260,7 +282,7 @@ async fn complete_upload(s3: &S3Client, index: &FixtureIndex) -> Result<(String,
 }
 
 async fn check_upgrade_and_rebuild(fixture: Fixture) -> Result<()> {
-    let (mut cluster, index) = extract_cluster(fixture, Release::Current).await?;
+    let (mut cluster, index) = extract_cluster(fixture, ReleaseVersion::Current).await?;
     start_and_raise_level(&mut cluster, fixture.level).await?;
     let mut digests = filter_existing(&cluster.s3[0], &index.unacknowledged).await?;
     for acknowledged in [&index.before_backup, &index.after_backup, &index.under_load] {
@@ -299,12 +321,14 @@ async fn check_upgrade_and_rebuild(fixture: Fixture) -> Result<()> {
     cluster.wipe_processes(&cluster.list_node_names("op1")?)?;
     cluster.replace_operator("op1", "op6").await?;
     let status = cluster.wait_until_repaired().await?;
-    assert_eq!(status.object_count, digests.len() as u64);
+    let object_count = digests.len() + index.sealed_objects.len();
+    assert_eq!(status.object_count, object_count as u64);
     cluster.verify_objects(digests.keys()).await?;
     check_locked_versions(&cluster, &index).await?;
     // Every read now needs the rebuilt operator.
     cluster.kill_processes(&["op2-node0", "op3-node0"])?;
     check_digests(&reader, &digests).await?;
+    check_sealed_objects(&cluster, &index).await?;
     // No replica has stopped for a different state hash, or discarded its upgraded state.
     cluster.wait_for_catalog_voters().await?;
     for name in cluster.list_names(Role::Catalog) {
@@ -331,20 +355,22 @@ async fn finish_with_digests(
     digests.extend([complete_upload(&cluster.s3[0], index).await?]);
     check_digests(&cluster.s3[0], &digests).await?;
     check_locked_versions(&cluster, index).await?;
+    check_sealed_objects(&cluster, index).await?;
     let status = cluster.wait_until_repaired().await?;
-    assert_eq!(status.object_count, digests.len() as u64);
+    let object_count = digests.len() + index.sealed_objects.len();
+    assert_eq!(status.object_count, object_count as u64);
     cluster.verify_objects(digests.keys()).await?;
     cluster.finish()
 }
 
 /// Below level 7, starts the cluster as `coravel dev up` does, which raises the level itself.
 async fn check_archive_restore(fixture: Fixture) -> Result<()> {
-    let (mut cluster, index) = extract_cluster(fixture, Release::Current).await?;
+    let (mut cluster, index) = extract_cluster(fixture, ReleaseVersion::Current).await?;
     restore_catalog(&cluster, "archive/host-0").await?;
     if fixture.level >= FeatureLevel::TICKETS_AND_LEASES {
         start_and_raise_level(&mut cluster, fixture.level).await?;
     } else {
-        let options = ClusterOptions::new(Release::Current.find_binary()?);
+        let options = ClusterOptions::new(ReleaseVersion::Current.find_binary()?);
         *cluster = DevCluster::start(cluster.get_directory(), &options).await?;
     }
     cluster.wait_for_catalog_voters().await?;
@@ -357,7 +383,7 @@ async fn check_archive_restore(fixture: Fixture) -> Result<()> {
 }
 
 async fn check_backup_restore(fixture: Fixture) -> Result<()> {
-    let (mut cluster, index) = extract_cluster(fixture, Release::Current).await?;
+    let (mut cluster, index) = extract_cluster(fixture, ReleaseVersion::Current).await?;
     restore_catalog(&cluster, "backup").await?;
     start_and_raise_level(&mut cluster, fixture.level).await?;
     finish_with_digests(cluster, &index, index.before_backup.clone()).await
@@ -398,11 +424,36 @@ define_fixture_tests! {
     release_0_6: "0.6.0.tar.xz", 6;
     release_0_7: "0.7.0.tar.xz", 7;
     release_0_8: "0.8.0.tar.xz", 8;
+    release_0_9: "0.9.0.tar.xz", 9;
+}
+
+/// Level 8 has versioning, but its catalog does not check a bucket's configuration at the deletion.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn write_key_deletes_a_bucket_at_level_8_unless_versioning_is_enabled() -> Result<()> {
+    let (mut cluster, _) = extract_cluster(release_0_8::FIXTURE, ReleaseVersion::Current).await?;
+    start_and_raise_level(&mut cluster, release_0_8::FIXTURE.level).await?;
+    // Release 0.6.0 created the access key, so it has no configure right. Neither bucket is empty.
+    let config = cluster.get_s3_config("gateway0")?;
+    for (bucket, expected_status) in [("locked", 403), (BUCKET, 409)] {
+        let result = S3Client::new(&config, bucket)?.delete_bucket().await;
+        assert_eq!(result.unwrap_err().get_status(), Some(expected_status));
+    }
+    let client = cluster.start_client().await?;
+    client.create_bucket("suspended").await?;
+    for is_enabled in [true, false] {
+        let change = BucketChange::SetVersioning { is_enabled };
+        client.change_bucket("suspended", change).await?;
+        let result = S3Client::new(&config, "suspended")?.delete_bucket().await;
+        let expected = if is_enabled { Err(Some(403)) } else { Ok(()) };
+        assert_eq!(result.map_err(|error| error.get_status()), expected);
+    }
+    client.shut_down().await;
+    cluster.finish()
 }
 
 /// Finalizes the latest level, and then restores the fixture's backup, which lacks the nodes' heads.
 async fn check_restore_after_finalization(fixture: Fixture) -> Result<()> {
-    let (mut cluster, index) = extract_cluster(fixture, Release::Current).await?;
+    let (mut cluster, index) = extract_cluster(fixture, ReleaseVersion::Current).await?;
     let replicas = cluster.list_names(Role::Catalog);
     for name in &replicas {
         cluster.set_config_value(name, "catalog.replication.lease_duration", "6s")?;
@@ -436,11 +487,13 @@ async fn check_restore_after_finalization(fixture: Fixture) -> Result<()> {
     })
     .await?;
     assert!(cluster.accept_lost_heads().await?.is_some());
-    let status = cluster.wait_for("writable", |it| it.writable).await?;
+    let status = cluster
+        .wait_for("writable", |status| status.writable)
+        .await?;
     assert!(status.processes.feature_level >= FeatureLevel::TICKETS_AND_LEASES);
     // A head proves only the level that introduced heads. The nodes' reports restore the rest.
     let has_latest_level =
-        |it: &ClusterStatus| it.processes.feature_level == FeatureRange::SERVED.max;
+        |status: &ClusterStatus| status.processes.feature_level == FeatureRange::SERVED.max;
     cluster
         .wait_for("the latest level", has_latest_level)
         .await?;
@@ -470,7 +523,7 @@ async fn check_lookup_is_refused(cluster: &TestCluster, key: &str) -> Result<()>
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn backup_without_an_epoch_answers_no_gateway_before_the_nodes_report() -> Result<()> {
-    let (mut cluster, _) = extract_cluster(release_0_6::FIXTURE, Release::Current).await?;
+    let (mut cluster, _) = extract_cluster(release_0_6::FIXTURE, ReleaseVersion::Current).await?;
     start_and_raise_level(&mut cluster, release_0_6::FIXTURE.level).await?;
     run_words(&cluster, FINALIZE).await?;
     cluster.s3[0].put_object("later", "later").await?;
@@ -517,9 +570,9 @@ async fn backup_without_an_epoch_answers_no_gateway_before_the_nodes_report() ->
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restored_catalog_of_level_6_serves_with_nodes_of_release_0_6() -> Result<()> {
     let fixture = release_0_6::FIXTURE;
-    let (mut cluster, index) = extract_cluster(fixture, Release::Current).await?;
+    let (mut cluster, index) = extract_cluster(fixture, ReleaseVersion::Current).await?;
     let nodes = cluster.list_names(Role::Node);
-    cluster.set_binary(&nodes, &Release::Oldest.find_binary()?)?;
+    cluster.set_binary(&nodes, &ReleaseVersion::Oldest.find_binary()?)?;
     restore_catalog(&cluster, "backup").await?;
     start_and_raise_level(&mut cluster, fixture.level).await?;
     check_digests(&cluster.s3[0], &index.before_backup).await?;
@@ -540,10 +593,11 @@ async fn restored_catalog_of_level_6_serves_with_nodes_of_release_0_6() -> Resul
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn catalog_that_release_0_6_has_restored_serves_throughout_its_upgrade() -> Result<()> {
-    let (mut cluster, index) = extract_cluster(release_0_6::FIXTURE, Release::Oldest).await?;
+    let (mut cluster, index) =
+        extract_cluster(release_0_6::FIXTURE, ReleaseVersion::Oldest).await?;
     let replicas = cluster.list_names(Role::Catalog);
     cluster.wipe_processes(&replicas)?;
-    let status = Command::new(Release::Oldest.find_binary()?)
+    let status = Command::new(ReleaseVersion::Oldest.find_binary()?)
         .current_dir(cluster.get_directory())
         .args(["catalog", "restore", "--from", "backup"])
         .args(["--config", "catalog0/config.toml"])
@@ -553,7 +607,9 @@ async fn catalog_that_release_0_6_has_restored_serves_throughout_its_upgrade() -
     ensure!(status.success(), "release 0.6.0 did not restore: {status}");
     start_and_raise_level(&mut cluster, release_0_6::FIXTURE.level).await?;
     for name in &replicas {
-        cluster.install_release(&[name], Release::Current).await?;
+        cluster
+            .install_release(&[name], ReleaseVersion::Current)
+            .await?;
         check_digests(&cluster.s3[0], &index.before_backup).await?;
     }
     cluster.finish()
@@ -561,7 +617,8 @@ async fn catalog_that_release_0_6_has_restored_serves_throughout_its_upgrade() -
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn unfenced_restore_of_level_6_serves_without_a_fence_quorum() -> Result<()> {
-    let (mut cluster, index) = extract_cluster(release_0_6::FIXTURE, Release::Current).await?;
+    let (mut cluster, index) =
+        extract_cluster(release_0_6::FIXTURE, ReleaseVersion::Current).await?;
     restore_catalog(&cluster, "backup").await?;
     let absent_nodes = ["op3-node0", "op4-node0", "op5-node0"];
     let mut names = list_process_names(&cluster);
@@ -586,9 +643,9 @@ async fn unfenced_restore_of_level_6_serves_without_a_fence_quorum() -> Result<(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn running_process_of_an_older_release_blocks_the_raise() -> Result<()> {
     let fixture = release_0_6_unfinalized::FIXTURE;
-    let (mut cluster, index) = extract_cluster(fixture, Release::Current).await?;
+    let (mut cluster, index) = extract_cluster(fixture, ReleaseVersion::Current).await?;
     let old_name = "op2-node0";
-    cluster.set_binary(&[old_name], &Release::Oldest.find_binary()?)?;
+    cluster.set_binary(&[old_name], &ReleaseVersion::Oldest.find_binary()?)?;
     let names = list_process_names(&cluster);
     cluster.start_processes(&names)?;
     wait_for_raise_advice(&cluster, old_name, fixture.level).await?;
@@ -599,7 +656,7 @@ async fn running_process_of_an_older_release_blocks_the_raise() -> Result<()> {
     }
 
     cluster.stop_processes(&[old_name])?;
-    cluster.set_binary(&[old_name], &Release::Current.find_binary()?)?;
+    cluster.set_binary(&[old_name], &ReleaseVersion::Current.find_binary()?)?;
     start_and_raise_level(&mut cluster, fixture.level).await?;
     check_digests(&cluster.s3[0], &index.after_backup).await?;
     cluster.finish()
@@ -608,12 +665,12 @@ async fn running_process_of_an_older_release_blocks_the_raise() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rolling_upgrade_waits_for_the_finalization_of_the_previous_release() -> Result<()> {
     let fixture = release_0_6_unfinalized::FIXTURE;
-    let (mut cluster, index) = extract_cluster(fixture, Release::Oldest).await?;
+    let (mut cluster, index) = extract_cluster(fixture, ReleaseVersion::Oldest).await?;
     let all_names = list_process_names(&cluster);
     cluster.start_and_wait(&all_names).await?;
     let names = ["catalog1", "op2-node0", "gateway0"];
     cluster.stop_processes(&names)?;
-    cluster.set_binary(&names, &Release::Current.find_binary()?)?;
+    cluster.set_binary(&names, &ReleaseVersion::Current.find_binary()?)?;
     cluster.start_processes(&names)?;
     wait_until("the exits", async || Ok(!cluster.is_any_running(&names)?)).await?;
     for name in names {
@@ -625,8 +682,10 @@ async fn rolling_upgrade_waits_for_the_finalization_of_the_previous_release() ->
         );
     }
 
-    cluster.install_release(&names, Release::Oldest).await?;
-    let status = Command::new(Release::Oldest.find_binary()?)
+    cluster
+        .install_release(&names, ReleaseVersion::Oldest)
+        .await?;
+    let status = Command::new(ReleaseVersion::Oldest.find_binary()?)
         .args(["upgrade", "finalize", "--config"])
         .arg(&cluster.get_description().admin_config)
         .stdout(Stdio::null())
@@ -636,7 +695,9 @@ async fn rolling_upgrade_waits_for_the_finalization_of_the_previous_release() ->
         status.success(),
         "the previous release did not finalize: {status}"
     );
-    cluster.install_release(&names, Release::Current).await?;
+    cluster
+        .install_release(&names, ReleaseVersion::Current)
+        .await?;
     check_digests(&cluster.s3[0], &index.after_backup).await?;
     cluster.finish()
 }

@@ -11,7 +11,10 @@ async fn rolling_restart_of_every_process_fails_no_request() -> Result<()> {
     let mut traffic = Traffic::start(&cluster);
     for name in list_process_names(&cluster) {
         cluster.stop_processes(&[&name])?;
-        (traffic.wait_for_progress().await).with_context(|| format!("{name} has stopped"))?;
+        traffic
+            .wait_for_progress()
+            .await
+            .with_context(|| format!("{name} has stopped"))?;
         cluster.start_and_wait(&[&name]).await?;
     }
     traffic.stop_and_check().await?;

@@ -31,7 +31,9 @@ async fn wait_for_refusal(cluster: &TestCluster, credentials: &Credentials) -> R
                 stream.send_message(&query).await?;
                 stream.receive_bytes().await.map(drop)
             };
-            Ok((exchange.await).is_err_and(|error| error.to_string().contains("Revoked")))
+            Ok(exchange
+                .await
+                .is_err_and(|error| error.to_string().contains("Revoked")))
         })
         .await?;
     }
@@ -39,7 +41,11 @@ async fn wait_for_refusal(cluster: &TestCluster, credentials: &Credentials) -> R
 }
 
 async fn get_read_status(client: &S3Client) -> Option<u16> {
-    (client.get_object("absent").await.err()).and_then(|error| error.get_status())
+    client
+        .get_object("absent")
+        .await
+        .err()
+        .and_then(|error| error.get_status())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -150,7 +156,7 @@ async fn parties_continue_under_new_keys() -> Result<()> {
             .await
             .and_then(|projections| {
                 ensure!(
-                    projections.iter().all(|it| it.exists()),
+                    projections.iter().all(|projection| projection.exists()),
                     "{projections:?} are absent"
                 );
                 Ok(())
@@ -185,7 +191,11 @@ async fn keyring_opens_the_access_keys_but_not_their_secrets() -> Result<()> {
         name: "access-keys".into(),
     };
     let setting = client.get_setting(&name).await?;
-    let content = String::from_utf8(setting.map(|it| it.content.to_vec()).unwrap_or_default())?;
+    let content = String::from_utf8(
+        setting
+            .map(|setting| setting.content.to_vec())
+            .unwrap_or_default(),
+    )?;
     let access = &cluster.get_description().s3;
     assert!(content.contains(&access.access_key) && !content.contains(&access.secret_key));
     cluster.finish()

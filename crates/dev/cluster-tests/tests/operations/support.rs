@@ -18,7 +18,9 @@ const CLIENT_COUNT: usize = 4;
 /// Runs `coravel` with the words of `command`, in which `DIR` stands for the cluster's directory.
 pub async fn run_words(cluster: &TestCluster, command: &str) -> Result<String> {
     let directory = cluster.get_directory().display().to_string();
-    let words = command.split(' ').map(|it| it.replace("DIR", &directory));
+    let words = command
+        .split(' ')
+        .map(|word| word.replace("DIR", &directory));
     let words: Vec<String> = words.collect();
     let arguments: Vec<&str> = words.iter().map(String::as_str).collect();
     cluster.run_command(&arguments).await
@@ -26,7 +28,7 @@ pub async fn run_words(cluster: &TestCluster, command: &str) -> Result<String> {
 
 pub fn list_process_names(cluster: &TestCluster) -> Vec<String> {
     let processes = cluster.get_description().processes.iter();
-    processes.map(|it| it.name.clone()).collect()
+    processes.map(|process| process.name.clone()).collect()
 }
 
 pub async fn wait_for_metric(
@@ -107,7 +109,9 @@ impl Traffic {
             // it, and may resume later than the probe.
             let start_us = refusal.start - 2 * MIN_STALL_US;
             ensure!(
-                (stalls.iter()).any(|it| it.start <= refusal.end && start_us <= it.end),
+                stalls
+                    .iter()
+                    .any(|stall| stall.start <= refusal.end && start_us <= stall.end),
                 "a PUT was refused as delayed during {refusal:?} us, with stalls={stalls:?}"
             );
         }

@@ -32,7 +32,11 @@ impl Scenario {
         let fixture = RelayedCluster::start().await?;
         let mut groups = BTreeMap::<GroupId, Vec<_>>::new();
         let mut round = 0;
-        while groups.len() < 2 || groups.values().all(|it| it.len() < SEGMENT_COUNT) {
+        while groups.len() < 2
+            || groups
+                .values()
+                .all(|segments| segments.len() < SEGMENT_COUNT)
+        {
             let sizes = (0..16).map(|index| 2 * STRIPE_SIZE + 1 + index % 3 * 3000);
             let objects = fixture
                 .cluster
@@ -63,7 +67,7 @@ impl Scenario {
     fn list_whole_items(&self) -> Vec<BatchItem> {
         self.segments
             .iter()
-            .map(|it| BatchItem::from_segment(it.1))
+            .map(|segment| BatchItem::from_segment(segment.1))
             .collect()
     }
 
@@ -85,7 +89,6 @@ impl Scenario {
             method,
             map_version: self.fixture.fetch_map_version().await?,
             window_size,
-            yields_cpu: Some(true),
             mask_cipher: Some(MaskCipher::Aegis128X2),
         })))
     }
@@ -114,10 +117,11 @@ impl Scenario {
     fn check_links(&self, mut exchanges: Vec<Exchange>) -> Result<()> {
         exchanges.extend(self.fixture.relays.list_exchanges());
         let segments = list_repaired_segments(&self.fixture, &exchanges)?;
-        let attempts = segments.iter().flat_map(|it| &it.attempts);
+        let attempts = segments.iter().flat_map(|segment| &segment.attempts);
         ensure!(
             attempts
-                .filter(|it| it.offset > 0 && it.links.iter().all(|it| !it.is_empty()))
+                .filter(|attempt| attempt.offset > 0
+                    && attempt.links.iter().all(|link| !link.is_empty()))
                 .count()
                 > 0,
             "no range was captured"
@@ -191,7 +195,9 @@ async fn failed_items_send_no_unprocessed_byte_and_do_not_affect_the_others() ->
     // Without the other two slots, no helper can repair its block meanwhile.
     let owners = fixture.list_owners(items[0].segment.id);
     for owner in &owners[4..] {
-        (fixture.cluster).kill_processes(&[&fixture.find_process(Identity::Node(*owner))?.name])?;
+        fixture
+            .cluster
+            .kill_processes(&[&fixture.find_process(Identity::Node(*owner))?.name])?;
     }
     let segment = items[2].segment;
     let stripe_count = items[2].stripes.end;
@@ -224,7 +230,7 @@ async fn failed_items_send_no_unprocessed_byte_and_do_not_affect_the_others() ->
         }
         let failed_stripes = outputs[SEGMENT_COUNT..]
             .iter()
-            .filter(|it| it.failure.is_some());
+            .filter(|output| output.failure.is_some());
         assert_eq!(failed_stripes.count(), 1);
         exchanges.push(exchange);
     }

@@ -44,8 +44,12 @@ impl Scenario {
     ) -> Result<()> {
         let (target, spare, owners) = (self.get_name(0)?, self.get_name(5)?, self.owners);
         self.fixture.relays.set_faults(move |plan, position| {
-            let get_slot =
-                |party| Slot::ALL[owners.iter().position(|it| *it == party).expect("an owner")];
+            let get_slot = |party| {
+                Slot::ALL[owners
+                    .iter()
+                    .position(|owner| *owner == party)
+                    .expect("an owner")]
+            };
             (plan.parties[position] == owners[1])
                 .then(|| Fault::Xor(build_error(plan.parties.map(get_slot), position)))
         });

@@ -33,7 +33,7 @@ pub fn rebuild_stripes(exchanges: &[Exchange], segment: SegmentDescriptor) -> Re
     let uploads: &[_; ROW_COUNT] = uploads.first_chunk().context("fewer than 4 uploads")?;
     let rebuild_stripe = |stripe| {
         let blocks = uploads.each_ref().map(|(slot, data)| {
-            let offsets = [stripe, stripe + 1].map(|it| geometry.get_block_offset(*slot, it));
+            let offsets = [stripe, stripe + 1].map(|index| geometry.get_block_offset(*slot, index));
             (*slot, &data[offsets[0]..offsets[1]])
         });
         let mut grid = vec![0; geometry.get_column_count(stripe) * COLUMN_SIZE];
@@ -90,19 +90,21 @@ impl Attempt {
             *slot = fixture.view.get_certified_slot(party.operator)?;
             credentials.push(fixture.load_node_credentials(party)?);
         }
-        let masks = PAIRS.map(|it| {
+        let masks = PAIRS.map(|pair| {
             derive_mask(
                 &plan,
                 batch.0.mask_cipher,
                 slots,
-                it,
-                it.map(|at| &credentials[at]),
+                pair,
+                pair.map(|at| &credentials[at]),
             )
         });
         Ok(Self {
             plan,
             slots,
-            offset: (plan.segment.geometry)
+            offset: plan
+                .segment
+                .geometry
                 .get_block_offset(slots[4], batch.0.items[batch.1].get_stripes().start),
             batch,
             links: Default::default(),
@@ -138,7 +140,7 @@ pub fn list_repaired_segments(
             let attempts = attempts_by_segment.entry(plan.segment.id).or_default();
             let index = attempts
                 .iter()
-                .position(|it| it.plan == plan && it.batch == batch);
+                .position(|attempt| attempt.plan == plan && attempt.batch == batch);
             let index = index.unwrap_or(attempts.len());
             if index == attempts.len() {
                 attempts.push(Attempt::new(fixture, plan, batch)?);

@@ -80,17 +80,26 @@ async fn run_replacements(fixture: &mut RelayedCluster) -> Result<()> {
 
 /// Checks that the capture has every kind of traffic, and each repair's retries.
 fn check_coverage(exchanges: &[Exchange], segments: &[CapturedSegment]) {
-    let node_calls = || (exchanges.iter()).filter(|it| matches!(it.caller, Identity::Node(_)));
+    let node_calls = || {
+        exchanges
+            .iter()
+            .filter(|exchange| matches!(exchange.caller, Identity::Node(_)))
+    };
     let list_batches = || node_calls().filter_map(Exchange::parse_batch);
-    assert!(list_batches().any(|it| it.method == RepairMethod::Copy));
-    assert!(node_calls().any(|it| matches!(it.callee, Identity::Catalog(_))));
+    assert!(list_batches().any(|batch| batch.method == RepairMethod::Copy));
+    assert!(node_calls().any(|exchange| matches!(exchange.callee, Identity::Catalog(_))));
     assert_eq!(segments.len(), OBJECT_COUNT);
     for segment in segments {
-        let attempts = segment.attempts.iter().filter(|it| !it.links[3].is_empty());
-        let party_sets: BTreeSet<_> = attempts.map(|it| BTreeSet::from(it.plan.parties)).collect();
+        let attempts = segment
+            .attempts
+            .iter()
+            .filter(|attempt| !attempt.links[3].is_empty());
+        let party_sets: BTreeSet<_> = attempts
+            .map(|attempt| BTreeSet::from(attempt.plan.parties))
+            .collect();
         assert!(party_sets.len() >= 2 * REPLACEMENTS.len(), "{party_sets:?}");
     }
-    let attempt_count: usize = segments.iter().map(|it| it.attempts.len()).sum();
+    let attempt_count: usize = segments.iter().map(|segment| segment.attempts.len()).sum();
     eprintln!(
         "captured {} streams, with {attempt_count} attempts",
         exchanges.len()
@@ -106,7 +115,7 @@ fn scan_nodes(
 ) -> Result<BTreeMap<NodeId, Slot>> {
     // Slots share their edge bins, so a block is identified by its middle.
     let mut patterns = HashMap::from([(MARKER.as_bytes(), None)]);
-    for blocks in segments.iter().flat_map(|it| &it.stripes) {
+    for blocks in segments.iter().flat_map(|segment| &segment.stripes) {
         for (slot, block) in Slot::ALL.into_iter().zip(blocks) {
             patterns.insert(&block[block.len() / 2..][..MARKER.len()], Some(slot));
         }
@@ -120,12 +129,13 @@ fn scan_nodes(
             .chain([process.log_file.clone()]);
         // A running node may delete a file after it has been listed.
         let files: Vec<_> = files.flat_map(std::fs::read).collect();
-        let messages = (exchanges.iter())
-            .filter(|it| [it.caller, it.callee].contains(&process.identity))
-            .flat_map(|it| it.requests.iter().chain(&it.replies));
+        let messages = exchanges
+            .iter()
+            .filter(|exchange| [exchange.caller, exchange.callee].contains(&process.identity))
+            .flat_map(|exchange| exchange.requests.iter().chain(&exchange.replies));
         let windows = messages
             .chain(&files)
-            .flat_map(|it| it.windows(MARKER.len()));
+            .flat_map(|bytes| bytes.windows(MARKER.len()));
         for found in windows.filter_map(|window| patterns.get(window)) {
             ensure!(found.is_some(), "{} has the plaintext marker", process.name);
             ensure!(
@@ -163,7 +173,10 @@ pub fn check_masks(segments: &[CapturedSegment]) {
 /// Returns the capture of a chain in which `pairs` apply no mask.
 fn remove_masks(segments: &[CapturedSegment], pairs: &[Pair]) -> Vec<CapturedSegment> {
     let mut segments = segments.to_vec();
-    for attempt in segments.iter_mut().flat_map(|it| &mut it.attempts) {
+    for attempt in segments
+        .iter_mut()
+        .flat_map(|segment| &mut segment.attempts)
+    {
         for (pair, mask) in PAIRS.iter().zip(&attempt.masks) {
             for (position, link) in attempt.links.iter_mut().enumerate() {
                 if pairs.contains(pair) && is_mask_on_link(*pair, position) {
@@ -185,7 +198,10 @@ struct Analysis {
 
 impl Analysis {
     fn select_nodes(&self, is_member: impl Fn(NodeId, Slot) -> bool) -> Coalition {
-        let members = (self.node_slots.iter()).filter(|(node, slot)| is_member(**node, **slot));
+        let members = self
+            .node_slots
+            .iter()
+            .filter(|(node, slot)| is_member(**node, **slot));
         members.map(|(node, _)| *node).collect()
     }
 
@@ -209,14 +225,18 @@ impl Analysis {
         let own_rank = equations.get_rank();
         equations.add_links(segment, coalition);
         let plaintext = equations.open_segment(segment, &self.keyring);
-        let is_opened = plaintext.is_some_and(|it| it.starts_with(MARKER.as_bytes()));
+        let is_opened = plaintext.is_some_and(|plaintext| plaintext.starts_with(MARKER.as_bytes()));
         assert_eq!(is_opened, equations.get_rank() == UNKNOWN_COUNT);
         (equations.get_rank() - own_rank, is_opened)
     }
 
     fn count_opened(&self, segments: &[CapturedSegment], coalitions: &[Coalition]) -> usize {
-        let is_opened = |segment| (coalitions.iter()).any(|it| self.try_decoding(segment, it).1);
-        segments.iter().filter(|it| is_opened(it)).count()
+        let is_opened = |segment| {
+            coalitions
+                .iter()
+                .any(|coalition| self.try_decoding(segment, coalition).1)
+        };
+        segments.iter().filter(|segment| is_opened(segment)).count()
     }
 
     fn check_secrecy(&self, segments: &[CapturedSegment]) {

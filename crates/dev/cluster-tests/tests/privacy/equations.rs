@@ -56,8 +56,9 @@ impl Equations {
     }
 
     fn add_block(&mut self, coefficients: &[u8], values: &[u8]) {
-        for (coefficients, value) in
-            (coefficients.chunks(SYMBOL_SIZE)).zip(values.chunks(SYMBOL_SIZE))
+        for (coefficients, value) in coefficients
+            .chunks(SYMBOL_SIZE)
+            .zip(values.chunks(SYMBOL_SIZE))
         {
             let row = [&coefficients[..UNKNOWN_COUNT], value].concat();
             if let Some(remainder) = self.0.insert_row(row, UNKNOWN_COUNT) {
@@ -73,18 +74,25 @@ impl Equations {
     pub fn add_links(&mut self, segment: &CapturedSegment, nodes: &BTreeSet<NodeId>) {
         // A row is a residual, a block of coefficients and a block of values, all of one size.
         let mut rows_by_size = BTreeMap::<usize, Echelon>::new();
-        for attempt in segment.attempts.iter().filter(|it| it.offset == 0) {
+        for attempt in segment
+            .attempts
+            .iter()
+            .filter(|attempt| attempt.offset == 0)
+        {
             let size = attempt.slots[4].get_block_size(KEY_STRIPE_COLUMN_COUNT);
             let rows = rows_by_size.entry(size).or_default();
             let has_party = |pair: [usize; 2]| {
                 pair.iter()
-                    .any(|&it| nodes.contains(&attempt.plan.parties[it]))
+                    .any(|&position| nodes.contains(&attempt.plan.parties[position]))
             };
             let masks = PAIRS.into_iter().zip(&attempt.masks);
             let mask_rows = masks
                 .filter(|(pair, _)| has_party(*pair))
                 .map(|(_, mask)| [&mask[..size], &vec![0; size], &mask[..size]].concat());
-            let link_rows = (attempt.links.iter().enumerate())
+            let link_rows = attempt
+                .links
+                .iter()
+                .enumerate()
                 .filter(|(position, link)| {
                     has_party([*position, position + 1]) && link.len() >= size
                 })
@@ -114,8 +122,10 @@ impl Equations {
         for (pivot, row) in self.0.0.iter().rev() {
             let mut value = [0; SYMBOL_SIZE];
             value.copy_from_slice(&row[UNKNOWN_COUNT..]);
-            for (symbol, _) in
-                (symbols.iter().zip(row)).filter(|(_, coefficient)| **coefficient != 0)
+            for (symbol, _) in symbols
+                .iter()
+                .zip(row)
+                .filter(|(_, coefficient)| **coefficient != 0)
             {
                 xor_bytes(&mut value, symbol);
             }

@@ -62,10 +62,13 @@ impl RelayedCluster {
         for name in names {
             for (host, address) in &self.catalog_relays {
                 let key = format!("catalog_addresses.{host}");
-                (self.cluster).set_config_value(name, &key, address.to_string())?;
+                self.cluster
+                    .set_config_value(name, &key, address.to_string())?;
             }
             let process = self.cluster.get_process(name)?;
-            let address = (self.relays).add_relay(process.identity, process.listen_address)?;
+            let address = self
+                .relays
+                .add_relay(process.identity, process.listen_address)?;
             addresses.push((name.clone(), address.to_string()));
         }
         self.restart_at_addresses(&addresses).await
@@ -74,7 +77,8 @@ impl RelayedCluster {
     /// Restarts each named node with its advertised address, and waits until the map has them.
     pub async fn restart_at_addresses(&mut self, addresses: &[(String, String)]) -> Result<()> {
         for (name, address) in addresses {
-            (self.cluster).set_config_value(name, "node.advertised_address", address.as_str())?;
+            self.cluster
+                .set_config_value(name, "node.advertised_address", address.as_str())?;
             self.cluster.restart_process(name)?;
         }
         for (name, address) in addresses {
@@ -86,7 +90,7 @@ impl RelayedCluster {
                     .get_map()
                     .nodes
                     .get(&node)
-                    .map(|it| &it.registration.address)
+                    .map(|record| &record.registration.address)
                     == Some(address))
             })
             .await?;
@@ -118,7 +122,9 @@ impl RelayedCluster {
     }
 
     pub fn kill_operator(&self, name: &str) -> Result<()> {
-        Ok((self.cluster).kill_processes(&self.cluster.list_node_names(name)?)?)
+        Ok(self
+            .cluster
+            .kill_processes(&self.cluster.list_node_names(name)?)?)
     }
 
     pub async fn revoke_identity(&self, identity: Identity) -> Result<()> {
@@ -148,7 +154,8 @@ impl RelayedCluster {
 
     pub fn find_process(&self, identity: Identity) -> Result<&ProcessDescription> {
         let mut processes = self.cluster.get_description().processes.iter();
-        (processes.find(|it| it.identity == identity))
+        processes
+            .find(|process| process.identity == identity)
             .with_context(|| format!("no process is {identity}"))
     }
 
@@ -169,7 +176,7 @@ impl RelayedCluster {
 
     /// Returns the owners of the segment's group in slot order.
     pub fn list_owners(&self, segment: SegmentId) -> [NodeId; SLOT_COUNT] {
-        self.view.get_map().groups[usize::from(segment.group.0)].map(|it| it.owner)
+        self.view.get_map().groups[usize::from(segment.group.0)].map(|assignment| assignment.owner)
     }
 
     pub fn create_catalog_client(&self, credentials: Credentials) -> Result<CatalogClient> {
@@ -206,7 +213,9 @@ impl RelayedCluster {
         let endpoint = Endpoint::new(caller.clone(), Executors::from_current_runtime())?;
         let node = Identity::Node(node);
         let address = self.find_process(node)?.listen_address.to_string();
-        let mut stream = (endpoint.open_stream(node, &address, StreamOptions::default())).await?;
+        let mut stream = endpoint
+            .open_stream(node, &address, StreamOptions::default())
+            .await?;
         stream.send_message(request).await?;
         match request {
             NodeRequest::RepairBatch(_) => receive_reply::<()>(&mut stream).await?,

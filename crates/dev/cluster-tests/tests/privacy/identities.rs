@@ -115,13 +115,14 @@ async fn nodes_serve_a_projection_only_to_its_hospital_and_its_owner() -> Result
     fixture
         .check_refusal(&gateway, node, &other_slot_put, "has slot 0, not slot 1")
         .await?;
-    (fixture.check_refusal(
-        &gateway,
-        get_sibling(node),
-        &put(header),
-        "does not own group",
-    ))
-    .await?;
+    fixture
+        .check_refusal(
+            &gateway,
+            get_sibling(node),
+            &put(header),
+            "does not own group",
+        )
+        .await?;
     fixture.cluster.finish()
 }
 
@@ -152,7 +153,9 @@ async fn revoked_gateway_is_refused_also_by_a_node_that_restarts_without_the_cat
     })
     .await?;
 
-    (fixture.cluster).kill_processes(&fixture.cluster.list_names(Role::Catalog))?;
+    fixture
+        .cluster
+        .kill_processes(&fixture.cluster.list_names(Role::Catalog))?;
     let name = fixture.find_process(Identity::Node(node))?.name.clone();
     fixture.cluster.stop_processes(&[&name])?;
     fixture.cluster.start_processes(&[&name])?;
@@ -282,8 +285,9 @@ async fn check_roles(fixture: &RelayedCluster) -> Result<()> {
             CatalogRequest::Internal,
         ] {
             let (endpoint, address) = (catalog.get_endpoint(), leader.listen_address.to_string());
-            let mut stream =
-                (endpoint.open_stream(leader.identity, &address, StreamOptions::default())).await?;
+            let mut stream = endpoint
+                .open_stream(leader.identity, &address, StreamOptions::default())
+                .await?;
             stream.send_message(&request).await?;
             check_error(
                 stream.receive_message::<CatalogReply<()>>().await?,

@@ -1,4 +1,4 @@
-//! The masks of `docs/security.md`, implemented independently of the repair crate.
+//! The masks of `docs/internals/security.md`, implemented independently of the repair crate.
 
 use aegis::aegis128x2::Aegis128X2;
 use aes::cipher::{KeyIvInit, StreamCipher};
@@ -25,7 +25,8 @@ pub fn derive_mask(
     pair: Pair,
     credentials: [&Credentials; 2],
 ) -> Result<Vec<u8>> {
-    let [first, second] = credentials.map(|it| it.get_mask_secret().context("not a node"));
+    let [first, second] =
+        credentials.map(|credentials| credentials.get_mask_secret().context("not a node"));
     let (first, second_key) = (first?, second?.get_public_key());
     let cluster = credentials[0].get_trust_anchor().get_cluster_id();
     let keys = [(pair[0], first.get_public_key()), (pair[1], second_key)];

@@ -30,10 +30,10 @@ impl Scenario {
         let request = scenario.build_request(plan).await?;
         let target = scenario.fixture.load_node_credentials(owners[5])?;
         let header = segment.to_header(TARGET_SLOT);
-        (scenario
+        scenario
             .fixture
-            .check_acceptance(&target, owners[3], &request, header))
-        .await?;
+            .check_acceptance(&target, owners[3], &request, header)
+            .await?;
         Ok(scenario)
     }
 
@@ -48,7 +48,6 @@ impl Scenario {
             method: RepairMethod::Chain { parties, nonce },
             map_version: self.fixture.fetch_map_version().await?,
             window_size: 1 << 20,
-            yields_cpu: None,
             mask_cipher: None,
         })))
     }
@@ -65,10 +64,9 @@ impl Scenario {
             .fixture
             .load_node_credentials(plan.parties[position + 1])?;
         let request = self.build_request(plan).await?;
-        (self
-            .fixture
-            .check_refusal(&caller, plan.parties[position], &request, expected))
-        .await
+        self.fixture
+            .check_refusal(&caller, plan.parties[position], &request, expected)
+            .await
     }
 
     /// Returns the streams with `plan` that a relay has received.
@@ -80,9 +78,10 @@ impl Scenario {
             nonce,
         } = plan;
         let method = RepairMethod::Chain { parties, nonce };
-        exchanges.retain(|it| {
-            it.parse_batch()
-                .is_some_and(|it| it.method == method && it.items[0].segment == segment)
+        exchanges.retain(|exchange| {
+            exchange
+                .parse_batch()
+                .is_some_and(|batch| batch.method == method && batch.items[0].segment == segment)
         });
         exchanges
     }
@@ -160,13 +159,16 @@ async fn helpers_refuse_invalid_plans() -> Result<()> {
         let caller = fixture.load_credentials(&process.name)?;
         for pair in valid.parties.windows(2) {
             if process.identity != Identity::Node(pair[1]) {
-                (fixture.check_refusal(&caller, pair[0], &request, "not the helper's successor"))
+                fixture
+                    .check_refusal(&caller, pair[0], &request, "not the helper's successor")
                     .await?;
             }
         }
     }
     let caller = fixture.load_node_credentials(target)?;
-    (fixture.check_refusal(&caller, spare, &request, "is not a helper")).await?;
+    fixture
+        .check_refusal(&caller, spare, &request, "is not a helper")
+        .await?;
 
     fixture.revoke_identity(Identity::Node(first)).await?;
     scenario.check_refusal(valid, 3, "is revoked").await?;
@@ -185,7 +187,8 @@ async fn helpers_abort_on_a_short_stream_a_wrong_predecessor_or_a_corrupt_block(
 
     // Without input, a helper's output would be its term under its own masks alone.
     let short_size = plan.segment.geometry.get_block_offset(TARGET_SLOT, 2);
-    (fixture.relays)
+    fixture
+        .relays
         .set_faults(move |_, position| (position == 0).then_some(Fault::Truncate(short_size)));
     let (caller, request) = (
         fixture.load_node_credentials(third)?,
@@ -209,16 +212,18 @@ async fn helpers_abort_on_a_short_stream_a_wrong_predecessor_or_a_corrupt_block(
         .registration
         .address
         .clone();
-    (scenario
+    scenario
         .fixture
-        .restart_at_addresses(&[(name.clone(), address)]))
-    .await?;
+        .restart_at_addresses(&[(name.clone(), address)])
+        .await?;
     scenario
         .check_refusal(plan, 1, &format!("helper {first} failed: Unreachable"))
         .await?;
     let fixture = &scenario.fixture;
-    let is_forwarded = (scenario.list_relayed_requests(plan).iter())
-        .any(|it| it.callee == Identity::Node(sibling));
+    let is_forwarded = scenario
+        .list_relayed_requests(plan)
+        .iter()
+        .any(|exchange| exchange.callee == Identity::Node(sibling));
     ensure!(!is_forwarded, "node {sibling} received the plan");
 
     // With a nonce used twice, the difference of two outputs would be the changed bits.
@@ -226,6 +231,8 @@ async fn helpers_abort_on_a_short_stream_a_wrong_predecessor_or_a_corrupt_block(
     let request = scenario.build_request(plan).await?;
     let caller = fixture.load_node_credentials(second)?;
     projection.flip_bit()?;
-    (fixture.check_refusal(&caller, first, &request, "the stored projection is corrupt")).await?;
+    fixture
+        .check_refusal(&caller, first, &request, "the stored projection is corrupt")
+        .await?;
     scenario.fixture.cluster.finish()
 }

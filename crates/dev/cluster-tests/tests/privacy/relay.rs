@@ -113,7 +113,10 @@ impl Relays {
     /// Lets the relays forward the streams that the owner of `credentials` opens or accepts.
     pub fn add_credentials(&self, credentials: Credentials) -> Result<()> {
         let endpoint = Endpoint::new(credentials, Executors::from_current_runtime())?;
-        (self.state.endpoints.lock()).insert(endpoint.get_identity(), endpoint);
+        self.state
+            .endpoints
+            .lock()
+            .insert(endpoint.get_identity(), endpoint);
         Ok(())
     }
 
@@ -127,7 +130,7 @@ impl Relays {
             // After an error the caller sees the stream end, as if the callee were down.
             async move { drop(state.forward_stream(stream, callee, target).await) }
         };
-        (self.listeners)
+        self.listeners
             .spawn(async move { endpoint.serve_streams(listener, handle_stream).await });
         Ok(address)
     }
@@ -203,9 +206,11 @@ impl RelayState {
             ..StreamOptions::default()
         };
         let endpoint = self.get_endpoint(inbound.get_peer())?;
-        let mut outbound = (endpoint.open_stream(callee, &target.to_string(), options)).await?;
+        let mut outbound = endpoint
+            .open_stream(callee, &target.to_string(), options)
+            .await?;
         outbound.send_bytes(&request).await?;
-        (self.forward_messages(index, inbound, outbound, fault)).await
+        self.forward_messages(index, inbound, outbound, fault).await
     }
 
     /// Forwards and records messages until either end has finished.

@@ -4,14 +4,14 @@ use crate::capture::list_repaired_segments;
 use crate::coalitions::check_masks;
 use crate::fixture::RelayedCluster;
 use anyhow::{Result, ensure};
-use coravel_cluster_tests::{Release, STRIPE_SIZE, TestOptions, wait_until};
+use coravel_cluster_tests::{ReleaseVersion, STRIPE_SIZE, TestOptions, wait_until};
 use coravel_protocol::node::{BatchRequest, NodeRequest, RepairMethod};
 use coravel_types::*;
 use std::collections::BTreeSet;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn previous_release_works_at_each_position_of_a_chain() -> Result<()> {
-    let options = TestOptions::default().with_release(Release::Oldest);
+    let options = TestOptions::default().with_release(ReleaseVersion::Oldest);
     let mut fixture = RelayedCluster::start_with_options(&options).await?;
     let objects = fixture
         .cluster
@@ -25,7 +25,7 @@ async fn previous_release_works_at_each_position_of_a_chain() -> Result<()> {
     // Only slot 0 keeps the previous release.
     fixture
         .cluster
-        .install_release(&names[1..], Release::Current)
+        .install_release(&names[1..], ReleaseVersion::Current)
         .await?;
 
     let caller = fixture.load_node_credentials(owners[5])?;
@@ -40,7 +40,6 @@ async fn previous_release_works_at_each_position_of_a_chain() -> Result<()> {
             },
             map_version: fixture.fetch_map_version().await?,
             window_size: 1 << 16,
-            yields_cpu: None,
             mask_cipher: None,
         }));
         let header = segment.to_header(Slot::ALL[5]);
@@ -67,9 +66,14 @@ async fn previous_release_works_at_each_position_of_a_chain() -> Result<()> {
     let attempts = segments[0]
         .attempts
         .iter()
-        .filter(|it| !it.links[2].is_empty());
-    let positions =
-        attempts.filter_map(|it| it.plan.parties.iter().position(|party| *party == owners[0]));
+        .filter(|attempt| !attempt.links[2].is_empty());
+    let positions = attempts.filter_map(|attempt| {
+        attempt
+            .plan
+            .parties
+            .iter()
+            .position(|party| *party == owners[0])
+    });
     let positions: BTreeSet<_> = positions.collect();
     ensure!(positions.len() == 5, "positions={positions:?}");
     // The four remaining projections include both repaired ones.

@@ -1,4 +1,5 @@
-//! The replies of `docs/protocol.md` to a repair request, parsed independently of the chain crate.
+//! The replies of `docs/reference/protocol.md` to a repair request, parsed independently of the
+//! chain crate.
 
 use coravel_protocol::node::{BatchNotice, NodeFailure};
 use coravel_types::tagged::decode_value;

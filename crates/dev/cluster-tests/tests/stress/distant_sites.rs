@@ -19,7 +19,10 @@ const PHASE_DURATION: Duration = Duration::from_secs(15);
 
 /// The first digit of a name is its operator or its catalog host.
 fn get_round_trip(name: &str) -> Duration {
-    let site_index = name.chars().find_map(|it| it.to_digit(10)).unwrap_or(0);
+    let site_index = name
+        .chars()
+        .find_map(|character| character.to_digit(10))
+        .unwrap_or(0);
     Duration::from_millis(5 + 3 * u64::from(site_index.min(5)))
 }
 

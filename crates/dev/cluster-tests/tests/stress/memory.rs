@@ -21,7 +21,9 @@ impl NodeMemory {
     pub fn select_larger(self, other: Self) -> Self {
         Self {
             largest_node_bytes: self.largest_node_bytes.max(other.largest_node_bytes),
-            ..std::cmp::max_by_key(self, other, |it| it.resident_bytes + it.socket_bytes)
+            ..std::cmp::max_by_key(self, other, |usage| {
+                usage.resident_bytes + usage.socket_bytes
+            })
         }
     }
 
@@ -64,7 +66,9 @@ pub fn measure_node_memory(cluster: &TestCluster) -> Result<NodeMemory> {
     let mut nodes = cluster.list_usage();
     nodes.retain(|(process, _)| process.role == Role::Node);
     let statistics = std::fs::read_to_string("/proc/net/sockstat")?;
-    let page_count: u64 = (statistics.lines().find(|line| line.starts_with("TCP:")))
+    let page_count: u64 = statistics
+        .lines()
+        .find(|line| line.starts_with("TCP:"))
         .and_then(|line| line.split_once(" mem ")?.1.parse().ok())
         .context("/proc/net/sockstat has no TCP page count")?;
     Ok(NodeMemory {

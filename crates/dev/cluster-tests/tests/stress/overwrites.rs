@@ -16,9 +16,10 @@ const RACING_INDEXES: Range<usize> = 1200..2400;
 
 /// Returns the seed of the object's final content, or `None` if it is deleted.
 fn get_final_seed(index: usize) -> Option<u64> {
-    match index < RACING_INDEXES.end {
-        true => (!index.is_multiple_of(3)).then_some((OBJECT_COUNT + index) as u64),
-        false => Some(index as u64),
+    if index < RACING_INDEXES.end {
+        (!index.is_multiple_of(3)).then_some((OBJECT_COUNT + index) as u64)
+    } else {
+        Some(index as u64)
     }
 }
 

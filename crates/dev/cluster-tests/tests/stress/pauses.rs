@@ -423,8 +423,10 @@ impl HeldRebuild {
         let resumed_at = Instant::now();
         retry_until_ok("a block for every repair", async || {
             let counters = self.read_counters().await?;
-            let expected_count =
-                (self.scale.get_object_count()).saturating_sub(counters.receiving_count);
+            let expected_count = self
+                .scale
+                .get_object_count()
+                .saturating_sub(counters.receiving_count);
             ensure!(
                 counters.in_flight_count == counters.receiving_count
                     && self.has_restored(counters, expected_count)?,
@@ -481,7 +483,7 @@ impl HeldRebuild {
 
 /// Prints the rate of commits from 3 s after a signal, if any follow.
 fn print_late_rate(samples: &[(Duration, TargetCounters)]) {
-    let mut late_samples = (samples.iter()).skip_while(|(time, _)| time.as_secs() < 3);
+    let mut late_samples = samples.iter().skip_while(|(time, _)| time.as_secs() < 3);
     if let (Some((start, first)), Some((end, last))) = (late_samples.next(), late_samples.last()) {
         let count = last.restored_count - first.restored_count;
         let rate = count as f64 / (*end - *start).as_secs_f64();
@@ -504,15 +506,15 @@ fn print_pause_timings(
             .find(|(_, counters)| is_reached(counters))
             .map_or(end, |(time, _)| *time)
     };
-    let is_every_chain_replaced = |it: &TargetCounters| {
-        it.interrupted_count == last.interrupted_count
-            && it.receiving_count + it.restored_count >= runnable_count
+    let is_every_chain_replaced = |counters: &TargetCounters| {
+        counters.interrupted_count == last.interrupted_count
+            && counters.receiving_count + counters.restored_count >= runnable_count
     };
     eprintln!(
         "  after SIGSTOP: first block {:.2?}, first commit {:.2?}, every repair on a live chain {:.2?}, \
          last commit {end:.2?}; {} attempts interrupted",
-        find_time(&|it| it.received_bytes > held.received_bytes),
-        find_time(&|it| it.restored_count > held.restored_count),
+        find_time(&|counters| counters.received_bytes > held.received_bytes),
+        find_time(&|counters| counters.restored_count > held.restored_count),
         find_time(&is_every_chain_replaced),
         last.interrupted_count - held.interrupted_count,
     );

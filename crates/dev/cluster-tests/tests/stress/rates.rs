@@ -63,7 +63,7 @@ async fn rebuild_beside_busy_threads(stopped_operator: Option<&str>) -> Result<(
     let busy_threads = start_busy_threads();
     let targets = replace_with_ceiling(&mut cluster, 0).await?;
     let stopped_helpers =
-        stopped_operator.map_or(Ok(Vec::new()), |it| cluster.list_node_names(it))?;
+        stopped_operator.map_or(Ok(Vec::new()), |operator| cluster.list_node_names(operator))?;
     cluster.kill_processes(&stopped_helpers)?;
     let started_at = Instant::now();
     for percent in [50, 90, 100] {
@@ -96,7 +96,9 @@ async fn status_shows_progress_before_throttled_repairs_commit() -> Result<()> {
     let mut cluster = TestCluster::start(&build_options()).await?;
     preload_objects(&cluster, OBJECT_COUNT, OBJECT_SIZE).await?;
     replace_with_ceiling(&mut cluster, 100_000).await?;
-    let status = (cluster.wait_for("a rate", |it| it.repair.bytes_per_second > 0)).await?;
+    let status = cluster
+        .wait_for("a rate", |status| status.repair.bytes_per_second > 0)
+        .await?;
     let repair = status.repair;
     ensure!(
         repair.pending_bytes < repair.pending_count * OBJECT_SIZE as u64 / 4,

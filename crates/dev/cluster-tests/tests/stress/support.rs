@@ -98,7 +98,8 @@ pub async fn wait_for_helper_hints(cluster: &TestCluster) -> Result<()> {
         {
             let mut down_operators = hints.down_nodes.iter().map(|node| node.operator);
             ensure!(
-                watermark >= position.index && !down_operators.any(|it| Some(it) == *operator),
+                watermark >= position.index
+                    && !down_operators.any(|down_operator| Some(down_operator) == *operator),
                 "{hints:?} at {position:?}"
             );
         }
@@ -125,7 +126,11 @@ pub fn list_current_nodes(cluster: &TestCluster) -> Result<Vec<String>> {
 }
 
 pub fn exclude_names(names: &[String], excluded: &[String]) -> Vec<String> {
-    (names.iter().filter(|it| !excluded.contains(it)).cloned()).collect()
+    names
+        .iter()
+        .filter(|name| !excluded.contains(name))
+        .cloned()
+        .collect()
 }
 
 /// Returns the projections of `names`, by segment ID.
@@ -148,7 +153,12 @@ pub async fn sum_metrics<const COUNT: usize>(
     names: &[String],
     prefixes: [&str; COUNT],
 ) -> Result<[usize; COUNT]> {
-    let samples = try_join_all(names.iter().map(|it| cluster.read_metrics(it, prefixes))).await?;
+    let samples = try_join_all(
+        names
+            .iter()
+            .map(|name| cluster.read_metrics(name, prefixes)),
+    )
+    .await?;
     Ok(std::array::from_fn(|index| {
         samples.iter().map(|sample| sample[index] as usize).sum()
     }))

@@ -67,7 +67,7 @@ async fn measure_cost(
         let pairs = initial_usage
             .iter()
             .zip(&final_usage)
-            .filter(|((it, _), _)| it.role == role);
+            .filter(|((process, _), _)| process.role == role);
         let (percentages, megabytes): (Vec<_>, Vec<_>) = pairs
             .map(|((_, before), (_, after))| {
                 let percentage = (after.cpu_seconds - before.cpu_seconds) / seconds * 100.0;
@@ -90,13 +90,15 @@ async fn rebuild_operator(cluster: &TestCluster) -> Result<()> {
     let started_at = Instant::now();
     sign_slot_over(cluster).await?;
     cluster
-        .wait_for("a restored byte", |it| it.repair.restored_bytes > 0)
+        .wait_for("a restored byte", |status| status.repair.restored_bytes > 0)
         .await?;
     let first_byte_time = started_at.elapsed();
     cluster
         .wait_for("the rebuild", |status| {
             let mut operators = status.operators.iter();
-            operators.any(|it| it.name == NEW_OPERATOR && it.slot.is_some() && !it.rebuilding)
+            operators.any(|operator| {
+                operator.name == NEW_OPERATOR && operator.slot.is_some() && !operator.rebuilding
+            })
         })
         .await?;
     eprintln!(
@@ -176,7 +178,7 @@ async fn restart_all_nodes(cluster: &mut TestCluster, shutdown: Shutdown) -> Res
         Shutdown::Kill => cluster.kill_processes(&nodes)?,
     }
     cluster
-        .wait_for("a cluster without nodes", |it| !it.writable)
+        .wait_for("a cluster without nodes", |status| !status.writable)
         .await?;
     let started_at = Instant::now();
     cluster.start_and_wait(&nodes).await?;

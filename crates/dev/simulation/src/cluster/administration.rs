@@ -3,13 +3,13 @@
 use super::{BUCKET, Cluster, Operator};
 use crate::engine::{HostId, get_address};
 use anyhow::{Result, bail, ensure};
-use coravel_client::{ObjectName, ObjectReport, ProjectionState, VersionName};
+use coravel_client::{ClientError, ObjectName, ObjectReport, ProjectionState, VersionName};
 use coravel_history::retry_until_ok;
-use coravel_protocol::command::{AdminCommand, Command};
+use coravel_protocol::command::{AdminCommand, Command, Refusal};
 use coravel_protocol::node::{NodeRequest, ScrubSummary};
 use coravel_protocol::status::{ClusterStatus, OperatorStatus};
 use coravel_rpc::{CatalogError, receive_reply};
-use coravel_types::{Identity, OperatorId, Slot};
+use coravel_types::{Identity, OperatorId, Slot, VersionId};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -30,7 +30,10 @@ pub fn format_operator_name(id: OperatorId) -> String {
 
 pub fn find_operator(status: &ClusterStatus, id: OperatorId) -> Option<&OperatorStatus> {
     let name = format_operator_name(id);
-    status.operators.iter().find(|it| it.name == name)
+    status
+        .operators
+        .iter()
+        .find(|operator| operator.name == name)
 }
 
 fn describe_status(result: Result<ClusterStatus, CatalogError>) -> String {
@@ -51,10 +54,10 @@ fn is_inconclusive(report: &ObjectReport) -> bool {
     let mut states = report
         .segments
         .iter()
-        .flat_map(|it| &it.projections)
-        .map(|it| &it.state);
-    states.clone().any(|it| matches!(it, Unavailable(_)))
-        && !states.any(|it| matches!(it, Absent | Different(_)))
+        .flat_map(|segment| &segment.projections)
+        .map(|projection| &projection.state);
+    states.clone().any(|state| matches!(state, Unavailable(_)))
+        && !states.any(|state| matches!(state, Absent | Different(_)))
 }
 
 impl Cluster {
@@ -107,7 +110,7 @@ impl Cluster {
     pub fn wait_until_up(&mut self, operator: &Operator) -> Result<()> {
         let (id, node_count) = (operator.id, operator.hosts.len() as u32);
         let is_up = move |status: &ClusterStatus| {
-            find_operator(status, id).is_some_and(|it| it.up_node_count == node_count)
+            find_operator(status, id).is_some_and(|operator| operator.up_node_count == node_count)
         };
         self.wait_for_status("an operator's nodes", is_up).map(drop)
     }
@@ -146,6 +149,21 @@ impl Cluster {
                 Ok(stream.receive_message().await?)
             })
             .await
+        })
+    }
+
+    /// Returns the current version of each key, or `None` if it is absent. Reads no projection.
+    pub fn lookup_versions(&mut self, keys: Vec<String>) -> Result<Vec<Option<VersionId>>> {
+        self.run_client(self.gateways[0], async move |client| {
+            let lookups = keys.iter().map(|key| {
+                retry_until_ok("a lookup", async || {
+                    match client.lookup_object(&build_object_name(key)).await {
+                        Err(ClientError::Refused(Refusal::NoSuchKey)) => Ok(None),
+                        object => Ok(Some(object?.get_info().version)),
+                    }
+                })
+            });
+            futures::future::try_join_all(lookups).await
         })
     }
 

@@ -289,8 +289,10 @@ impl Cluster {
         let mut catalog_config = CatalogConfig::new(data_dir.clone(), get_address(host));
         catalog_config.storage.reserved_bytes = Some(1 << 20);
         (self.options.configure_catalog)(&mut catalog_config);
-        let acknowledgements_path =
-            (self.options.records_acknowledgements).then(|| data_dir.join("acknowledged"));
+        let acknowledgements_path = self
+            .options
+            .records_acknowledgements
+            .then(|| data_dir.join("acknowledged"));
         let mut node_config = NodeConfig::new(data_dir, get_address(host));
         node_config.host = Some(get_host_name(host));
         node_config.capacity_bytes = Some(NODE_CAPACITY_BYTES);
@@ -386,7 +388,7 @@ impl Cluster {
     pub fn list_nodes(&self) -> Vec<HostId> {
         self.operators
             .iter()
-            .flat_map(|it| it.hosts.clone())
+            .flat_map(|operator| operator.hosts.clone())
             .collect()
     }
 

@@ -41,7 +41,9 @@ impl Cluster {
         let endpoint = self.catalog.get_endpoint().clone();
         let addresses = self.members[&0].catalog_addresses.clone();
         self.processes.run_task(self.admin_host, async move {
-            (CatalogAdmin::new(endpoint, addresses).write_backup(&path)).await?;
+            CatalogAdmin::new(endpoint, addresses)
+                .write_backup(&path)
+                .await?;
             Ok(path)
         })
     }

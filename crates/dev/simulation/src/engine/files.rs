@@ -63,7 +63,10 @@ impl PageCache {
         offset: u64,
         size: u64,
     ) -> io::Result<()> {
-        let index = self.files.iter().position(|it| it.inode == metadata.ino());
+        let index = self
+            .files
+            .iter()
+            .position(|file| file.inode == metadata.ino());
         let dirty_file = match index {
             Some(index) => &mut self.files[index],
             None => self.files.push_mut(DirtyFile {
@@ -125,7 +128,7 @@ fn intercept_call(
     }
     // SAFETY: the caller keeps the descriptor open during the call, and it is not closed here.
     let file = ManuallyDrop::new(unsafe { File::from_raw_fd(descriptor) });
-    let get_metadata = || file.metadata().ok().filter(|it| it.is_file());
+    let get_metadata = || file.metadata().ok().filter(|file| file.is_file());
     if let Writer::Process(host) = writer {
         // The world is borrowed only during a waker's write to an eventfd.
         try_with_world(|world| {
@@ -190,7 +193,7 @@ unsafe extern "C" fn pwrite64(
 extern "C" fn fsync(descriptor: c_int) -> c_int {
     let is_synced = intercept_call(descriptor, |cache, metadata| {
         if !cache.ignores_syncs {
-            cache.files.retain(|it| it.inode != metadata.ino());
+            cache.files.retain(|file| file.inode != metadata.ino());
         }
     });
     if is_synced { 0 } else { -1 }

@@ -45,7 +45,9 @@ impl Link {
         if self.idle_time > now + max_delay {
             return None;
         }
-        (self.sparse_pipes.pop_front()).or_else(|| self.bulk_pipes.pop_front())
+        self.sparse_pipes
+            .pop_front()
+            .or_else(|| self.bulk_pipes.pop_front())
     }
 
     /// Returns the time at which the burst's last byte has passed the link.

@@ -151,7 +151,12 @@ impl World {
 
     /// Ends the connections of `host` without notice to their peers.
     pub(super) fn lose_connections(&mut self, host: HostId) {
-        for pipe in self.network.pipes.iter_mut().filter(|it| it.sender == host) {
+        for pipe in self
+            .network
+            .pipes
+            .iter_mut()
+            .filter(|pipe| pipe.sender == host)
+        {
             (pipe.is_lost, pipe.is_closed) = (true, true);
             let backlog = &mut pipe.backlogs[Egress as usize];
             (backlog.chunks, backlog.size) = Default::default();

@@ -58,7 +58,9 @@ async fn connect_host(server: HostId) -> io::Result<Box<dyn SimulatedSocket>> {
     let client = with_world(|world| world.current_host);
     let round_trip = with_world(|world| world.get_round_trip(client, server));
     WorldSimulator.sleep(round_trip).await;
-    while !with_world(|it| it.is_path_open(client, server) && it.is_path_open(server, client)) {
+    while !with_world(|world| {
+        world.is_path_open(client, server) && world.is_path_open(server, client)
+    }) {
         WorldSimulator.sleep(SYN_RETRANSMISSION_DELAY).await;
     }
     let listener = with_world(|world| world.hosts[server].listener.clone());

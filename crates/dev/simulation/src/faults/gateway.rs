@@ -51,7 +51,10 @@ struct Request {
 
 impl Requester for Request {
     fn is_connected(&self) -> bool {
-        !self.connection.as_ref().is_some_and(|it| it.is_closed())
+        !self
+            .connection
+            .as_ref()
+            .is_some_and(|connection| connection.is_closed())
     }
 
     fn get_arrival_interval(&self) -> Range<Instant> {
@@ -182,9 +185,8 @@ async fn serve_read(
 ) -> Result<()> {
     let resolve_range = |info: &ObjectInfo| match &range {
         None => Some(0..info.size),
-        Some(range) => {
-            Some(range.start as u64..info.size.min(range.end as u64)).filter(|it| !it.is_empty())
-        }
+        Some(range) => Some(range.start as u64..info.size.min(range.end as u64))
+            .filter(|range| !range.is_empty()),
     };
     let object = client
         .open_object(&name, resolve_range)
@@ -272,9 +274,10 @@ impl ObjectClient for Gateway {
                 .await
                 .map_err(convert_error)?
                 .parts;
-            let digests = Vec::from_iter(parts.iter().flat_map(|it| it.info.attributes.etag.md5));
+            let digests =
+                Vec::from_iter(parts.iter().flat_map(|part| part.info.attributes.etag.md5));
             let mut attributes = build_attributes(Md5::digest(digests), Some(parts.len() as u16));
-            attributes.part_sizes = parts.iter().map(|it| it.info.size).collect();
+            attributes.part_sizes = parts.iter().map(|part| part.info.size).collect();
             let tags = Vec::new();
             let commit = |precondition| {
                 client.complete_upload(&name, upload, &parts, &attributes, &tags, precondition)
@@ -347,7 +350,7 @@ impl ObjectClient for Gateway {
             })
             .await?;
         let last_entry = page.entries.last().filter(|_| page.is_truncated);
-        let continuation_token = last_entry.map(|it| it.key.clone());
+        let continuation_token = last_entry.map(|entry| entry.key.clone());
         let objects = page.entries.into_iter().map(|entry| ListedObject {
             key: entry.key,
             size: entry.info.size,

@@ -51,9 +51,13 @@ impl Run {
                 unreachable_hosts.extend(fault.hosts.iter().filter(|_| fault.kind.is_total()));
             }
             let operators = self.cluster.operators.iter();
-            let lost_operators =
-                operators.filter(|it| it.hosts.iter().all(|host| unreachable_hosts.contains(host)));
-            let lost_ids = Vec::from_iter(lost_operators.map(|it| it.id));
+            let lost_operators = operators.filter(|operator| {
+                operator
+                    .hosts
+                    .iter()
+                    .all(|host| unreachable_hosts.contains(host))
+            });
+            let lost_ids = Vec::from_iter(lost_operators.map(|operator| operator.id));
             update_outages(
                 &mut outage_starts_us,
                 &lost_ids,
@@ -69,10 +73,13 @@ impl Run {
     /// A request's completion is scheduled when it is queued, so a disk stays slow until it has
     /// served the requests from the time of its fault.
     fn drain_slow_disks(&mut self, faults: &[Fault]) {
-        let slow_faults = faults.iter().filter(|it| it.kind == FaultKind::Slow);
+        let slow_faults = faults.iter().filter(|fault| fault.kind == FaultKind::Slow);
         let hosts = slow_faults.flat_map(|fault| &fault.hosts);
-        let end_time = with_world(|world| hosts.map(|&it| world.hosts[it].disk_idle_time).max());
-        let delay = (end_time.unwrap_or_default()).saturating_sub(get_elapsed_time());
+        let end_time =
+            with_world(|world| hosts.map(|&host| world.hosts[host].disk_idle_time).max());
+        let delay = end_time
+            .unwrap_or_default()
+            .saturating_sub(get_elapsed_time());
         if !delay.is_zero() {
             self.log_step(format!("wait {delay:?} for the queues of slow disks"));
             self.cluster.processes.advance_time(delay);

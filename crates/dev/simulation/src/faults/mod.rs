@@ -204,14 +204,14 @@ impl Run {
             let faults = generate_round(&self.cluster, leader, &mut self.random);
             self.run_erasures_and_faults(&faults)?;
             let is_storage_loss =
-                |it: &Fault| it.kind.destroys_data() && it.hosts[0] >= REPLICA_COUNT;
+                |fault: &Fault| fault.kind.destroys_data() && fault.hosts[0] >= REPLICA_COUNT;
             if !faults.iter().any(is_storage_loss) {
                 continue;
             }
             // The rebuild has just begun, so these faults strike it.
             let leader = self.wait_for_catalog_voters()?;
             let mut faults = generate_round(&self.cluster, leader, &mut self.random);
-            faults.retain(|it| !it.kind.destroys_data() && it.kind != FaultKind::Drain);
+            faults.retain(|fault| !fault.kind.destroys_data() && fault.kind != FaultKind::Drain);
             if self.random.random() {
                 self.run_erasures_and_faults(&faults)?;
             }
@@ -235,7 +235,7 @@ impl Run {
         let status = self.cluster.wait_for_status("five voters", |status| {
             let replicas = status.catalog.replicas.iter();
             replicas
-                .filter(|it| it.is_voter && it.is_up && it.lag == 0)
+                .filter(|replica| replica.is_voter && replica.is_up && replica.lag == 0)
                 .count()
                 == REPLICA_COUNT
         })?;
@@ -248,10 +248,10 @@ impl Run {
         let nodes = self.cluster.list_nodes().into_iter();
         let nodes = Vec::from_iter(nodes.map(|host| self.cluster.get_node_id(host)));
         let is_stable = move |status: &ClusterStatus| {
-            let usable_nodes = status.nodes.iter().filter(|it| {
-                nodes.contains(&it.id)
-                    && it.state == NodeState::In
-                    && it.disk_health == Some(DiskHealth::Healthy)
+            let usable_nodes = status.nodes.iter().filter(|node| {
+                nodes.contains(&node.id)
+                    && node.state == NodeState::In
+                    && node.disk_health == Some(DiskHealth::Healthy)
             });
             status.full_redundancy && usable_nodes.count() == nodes.len()
         };
@@ -298,16 +298,44 @@ impl Run {
         self.cluster.verify_objects(keys)
     }
 
+    /// A status covers only the versions that precede it, and an abandoned write can commit later.
+    /// So a key that fails, and whose version has changed, is verified again after another status.
+    /// A key that has disappeared is read again, so the history must explain it by a deletion.
+    fn verify_current_versions(&mut self, mut keys: Vec<String>) -> Result<()> {
+        while !keys.is_empty() {
+            let versions = self.cluster.lookup_versions(keys.clone())?;
+            self.wait_for_stable_placement()?;
+            for (key, version) in std::mem::take(&mut keys).into_iter().zip(versions) {
+                if version.is_none() {
+                    self.log_step(format!("{key} is absent after its final read"));
+                    let workload = self.workload.clone();
+                    let listed_keys =
+                        self.run_user_task(async move { workload.read_all_keys().await })?;
+                    if listed_keys.contains(&key) {
+                        let versions = self.cluster.lookup_versions(vec![key.clone()])?;
+                        ensure!(versions != [None], "{key} is listed, but its lookup fails");
+                        keys.push(key);
+                    }
+                } else if let Err(error) = self.cluster.verify_objects(vec![key.clone()]) {
+                    if self.cluster.lookup_versions(vec![key.clone()])? == [version] {
+                        return Err(error);
+                    }
+                    self.log_step(format!("{key} was overwritten after the status"));
+                    keys.push(key);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the number of objects.
     fn verify_all_objects(&mut self) -> Result<usize> {
         // No read precedes this, so whatever was degraded has been restored without being read.
         self.wait_for_stable_placement()?;
         let workload = self.workload.clone();
         let keys = self.run_user_task(async move { workload.read_all_keys().await })?;
-        self.wait_for_stable_placement()?;
         let object_count = keys.len();
-        self.cluster
-            .verify_objects(keys)
+        self.verify_current_versions(keys)
             .context("the final verification failed")?;
         self.wait_for_catalog_voters()?;
         self.cluster.check_processes()?;

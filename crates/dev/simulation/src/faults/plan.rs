@@ -127,7 +127,7 @@ impl Planner<'_> {
     }
 
     fn add_fault(&mut self, kind: FaultKind, mut hosts: Vec<HostId>) {
-        hosts.retain(|host| !self.faults.iter().any(|it| it.hosts.contains(host)));
+        hosts.retain(|host| !self.faults.iter().any(|fault| fault.hosts.contains(host)));
         // The longest exceed the timeouts for silence, reports, mark-out, garbage and leases.
         let max_duration = self.choose_one(&[100, 1500, 1500, 5000, 5000, 20_000]);
         let begin_time = Duration::from_secs(2).mul_f64(self.random.random());

@@ -38,7 +38,9 @@ impl DataSet {
     }
 
     pub fn list_keys(&self) -> Vec<String> {
-        (0..self.object_count).map(|it| it.to_string()).collect()
+        (0..self.object_count)
+            .map(|index| index.to_string())
+            .collect()
     }
 
     fn get_content(&self, index: usize) -> Bytes {
@@ -51,7 +53,9 @@ impl DataSet {
     }
 
     async fn put_range(self, client: Client, prefix: String, indexes: Range<usize>) -> Result<()> {
-        let concurrency = (UPLOAD_BYTES_IN_FLIGHT.div_ceil(self.object_size)).min(MAX_CONCURRENCY);
+        let concurrency = UPLOAD_BYTES_IN_FLIGHT
+            .div_ceil(self.object_size)
+            .min(MAX_CONCURRENCY);
         let puts = stream::iter(indexes).map(|index| self.put_object(&client, &prefix, index));
         puts.buffer_unordered(concurrency).try_collect().await
     }
@@ -114,7 +118,9 @@ impl DataSet {
         start_time: Instant,
     ) -> Result<Duration> {
         let read = |index| self.clone().read_object(client.clone(), index, start_time);
-        let latencies = (stream::iter(indexes).map(read)).buffer_unordered(MAX_CONCURRENCY);
+        let latencies = stream::iter(indexes)
+            .map(read)
+            .buffer_unordered(MAX_CONCURRENCY);
         let keep_max = async |max: Duration, latency| Ok(max.max(latency));
         latencies.try_fold(Duration::ZERO, keep_max).await
     }

@@ -15,11 +15,13 @@ use crate::engine::{HostId, get_elapsed_time, with_world};
 use anyhow::{Result, ensure};
 use coravel_disk::DeviceCounters;
 use coravel_types::{Slot, WorkClass};
-use disk_usage::{OperationCounts, SteadyPhase, sum_counters};
+use disk_usage::{DiskTime, OperationCounts, RebuildProgress, sum_counters};
 use load::ClientLoad;
 use options::{Activity, Impairment, Party};
 use rand::{SeedableRng, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -43,6 +45,11 @@ pub struct Figures {
     pub steady_mb_per_second: Option<f64>,
     pub helper_operations_per_gb: Option<OperationCounts>,
     pub target_operations_per_gb: Option<OperationCounts>,
+    /// In the steady phase of the last rebuild.
+    pub helper_time_percent: Option<DiskTime>,
+    pub target_time_percent: Option<DiskTime>,
+    /// From the last rebuild's start to each target's last write.
+    pub target_end_times_ms: Vec<u128>,
     /// The seeks of all disks for gateways' reads, per measured read.
     pub seeks_per_read: Option<u64>,
     pub round_count: usize,
@@ -67,6 +74,9 @@ struct Measurement<'a> {
     /// Of the targets' repairs, in each round.
     target_counters: Vec<DeviceCounters>,
     read_seek_count: u64,
+    /// Of the helpers and of the targets.
+    disk_times: Option<(DiskTime, DiskTime)>,
+    target_end_times_ms: Vec<u128>,
 }
 
 pub fn run_measurement(options: &MeasureOptions) -> Result<Figures> {
@@ -90,6 +100,8 @@ pub fn run_measurement(options: &MeasureOptions) -> Result<Figures> {
         steady_time: Duration::ZERO,
         target_counters: Vec::new(),
         read_seek_count: 0,
+        disk_times: None,
+        target_end_times_ms: Vec::new(),
     };
     measurement.store_objects()?;
     let mut round_count = 0;
@@ -182,7 +194,8 @@ impl Measurement<'_> {
     fn run_outage(&mut self) -> Result<()> {
         if self.options.impairment == Some(Impairment::PausedAfterOutage) {
             let operators = &self.cluster.operators[3..];
-            let hosts = Vec::from_iter(operators.iter().flat_map(|it| it.hosts.clone()));
+            let hosts =
+                Vec::from_iter(operators.iter().flat_map(|operator| operator.hosts.clone()));
             let reads = self.start_load();
             self.set_paused(&hosts, true);
             self.cluster.processes.advance_time(OUTAGE_DURATION);
@@ -239,19 +252,30 @@ impl Measurement<'_> {
         self.cluster.replace_operator(REPLACED_SLOT, operator)?;
         let start_time = get_elapsed_time();
         self.run_round(&impaired_hosts, |this| {
-            let phase = SteadyPhase::new(targets.clone(), this.get_slot_size());
-            let (size, duration) = phase.wait_for_end(&mut this.cluster).unwrap_or_default();
-            this.steady_bytes += size;
-            this.steady_time += duration;
+            let mut helpers = this.cluster.list_nodes();
+            helpers.retain(|host| !targets.contains(host));
+            let (hosts, total_bytes) = ([&helpers[..], &targets], this.get_slot_size());
+            let mut progress = RebuildProgress::start(&this.cluster, &targets);
+            let phase = progress.measure_steady_phase(&mut this.cluster, hosts, total_bytes);
+            let phase = phase.unwrap_or_default();
+            this.steady_bytes += phase.size;
+            this.steady_time += phase.duration;
+            this.disk_times = Some((phase.helper_time, phase.target_time));
+            let progress = Rc::new(RefCell::new(progress));
+            let sampled_progress = progress.clone();
             this.cluster.wait_for_status("the rebuild", move |status| {
-                find_operator(status, id).is_some_and(|it| it.slot.is_some() && !it.rebuilding)
+                sampled_progress.borrow_mut().record_sample();
+                find_operator(status, id)
+                    .is_some_and(|operator| operator.slot.is_some() && !operator.rebuilding)
             })?;
+            this.target_end_times_ms = progress.borrow().list_end_times_ms();
             let duration = get_elapsed_time() - start_time;
             tracing::info!("the rebuild took {duration:?}");
             this.rebuild_time += duration;
             Ok(())
         })?;
-        (self.target_counters).push(sum_counters(&self.cluster, &targets, WorkClass::Repair));
+        self.target_counters
+            .push(sum_counters(&self.cluster, &targets, WorkClass::Repair));
         previous_hosts
             .iter()
             .try_for_each(|&host| self.cluster.wipe_process(host))
@@ -305,7 +329,7 @@ impl Measurement<'_> {
                 .saturating_sub(1);
             self.latencies
                 .get(index)
-                .map_or(0.0, |it| it.as_secs_f64() * 1e3)
+                .map_or(0.0, |latency| latency.as_secs_f64() * 1e3)
         };
         let compute_rate = |size: f64, duration: Duration| {
             let node_seconds = duration.as_secs_f64() * f64::from(self.options.nodes_per_operator);
@@ -315,7 +339,11 @@ impl Measurement<'_> {
         let helpers = &self.cluster.list_nodes()[self.options.nodes_per_operator as usize..];
         let helper_counters = sum_counters(&self.cluster, helpers, WorkClass::Repair);
         let target_counters = self.target_counters.iter().copied().sum();
+        let (helper_time_percent, target_time_percent) = self.disk_times.take().unzip();
         Figures {
+            helper_time_percent,
+            target_time_percent,
+            target_end_times_ms: self.target_end_times_ms.clone(),
             rebuild_mb_per_second: compute_rate(restored_size, self.rebuild_time),
             steady_mb_per_second: compute_rate(self.steady_bytes as f64, self.steady_time),
             helper_operations_per_gb: OperationCounts::from_counters(helper_counters),
@@ -328,7 +356,7 @@ impl Measurement<'_> {
             failed_read_count: self
                 .latencies
                 .iter()
-                .filter(|it| **it == Duration::MAX)
+                .filter(|latency| **latency == Duration::MAX)
                 .count(),
             read_p50_ms: get_percentile_ms(50),
             read_p99_ms: get_percentile_ms(99),

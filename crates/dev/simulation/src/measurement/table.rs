@@ -100,7 +100,7 @@ const SCENARIOS: &[Scenario] = &[
 #[derive(Debug, Args)]
 pub struct TableOptions {
     /// Default: all.
-    #[arg(value_parser = PossibleValuesParser::new(SCENARIOS.iter().map(|it| it.name)))]
+    #[arg(value_parser = PossibleValuesParser::new(SCENARIOS.iter().map(|scenario| scenario.name)))]
     scenarios: Vec<String>,
     /// Runs of a scenario that execute at once. Each needs a core and up to 3 GB of memory.
     #[arg(long, default_value = "2")]
@@ -111,9 +111,13 @@ pub struct TableOptions {
 }
 
 pub fn print_table(options: &TableOptions) -> Result<()> {
-    let is_selected =
-        |name| options.scenarios.is_empty() || options.scenarios.iter().any(|it| it == name);
-    for scenario in SCENARIOS.iter().filter(|it| is_selected(it.name)) {
+    let is_selected = |name| {
+        options.scenarios.is_empty() || options.scenarios.iter().any(|selected| selected == name)
+    };
+    for scenario in SCENARIOS
+        .iter()
+        .filter(|scenario| is_selected(scenario.name))
+    {
         println!("{} (simulated). Target: {}", scenario.name, scenario.target);
         let mut results = Vec::new();
         for runs in scenario.runs.chunks(options.jobs.get()) {
@@ -172,7 +176,7 @@ fn format_figures(summary: &Summary, results: &[Figures]) -> String {
     } = *figures;
     fields.push(match summary {
         Summary::RoundTrips => {
-            let [median, max] = [read_p50_ms, read_max_ms].map(|it| it / LONG_ROUND_TRIP_MS);
+            let [median, max] = [read_p50_ms, read_max_ms].map(|latency_ms| latency_ms / LONG_ROUND_TRIP_MS);
             format!("{median:.1} round trips in the median, {max:.1} at most")
         }
         _ => {

@@ -53,6 +53,8 @@ pub enum Script {
     PausedFollower,
     /// The same when a catalog follower is killed.
     KilledFollower,
+    /// A large upload is delayed little when a node pauses while an operator is lost.
+    PausedLargeUpload,
 }
 
 struct Run {
@@ -68,7 +70,11 @@ pub fn run_script(options: &RecoveryOptions) -> Result<String> {
     cluster_options.records_acknowledgements = true;
     if matches!(
         options.script,
-        Script::PausedNode | Script::KilledNode | Script::PausedFollower | Script::KilledFollower
+        Script::PausedNode
+            | Script::KilledNode
+            | Script::PausedFollower
+            | Script::KilledFollower
+            | Script::PausedLargeUpload
     ) {
         second_fault::configure_cluster(&mut cluster_options);
     }
@@ -89,6 +95,7 @@ pub fn run_script(options: &RecoveryOptions) -> Result<String> {
         Script::KilledNode => run.inject_second_fault(SecondFault::KilledNode),
         Script::PausedFollower => run.inject_second_fault(SecondFault::PausedFollower),
         Script::KilledFollower => run.inject_second_fault(SecondFault::KilledFollower),
+        Script::PausedLargeUpload => run.pause_node_during_large_upload(),
     }?;
     run.cluster.check_processes()?;
     Ok(with_world(|world| world.get_trace_hash()))
@@ -167,7 +174,9 @@ impl Run {
         }
         let elapsed_time = self.advance_randomly(PAUSE_DURATION);
         self.cluster.cut_power(status.catalog.leader.0 as HostId);
-        (self.cluster.processes).advance_time(PAUSE_DURATION - elapsed_time);
+        self.cluster
+            .processes
+            .advance_time(PAUSE_DURATION - elapsed_time);
         self.read_objects()?;
         for &host in &operators[1] {
             self.cluster.processes.set_paused(host, false);
@@ -271,7 +280,10 @@ impl Run {
         let new_probe = Probe::start(&mut self.cluster, &new_hosts);
         let catalog = self.cluster.catalog.clone();
         let acceptance = async move { accept_lost_heads(&catalog).await };
-        let acceptance = (self.cluster.processes).spawn_task(self.cluster.admin_host, acceptance);
+        let acceptance = self
+            .cluster
+            .processes
+            .spawn_task(self.cluster.admin_host, acceptance);
         self.cluster.processes.advance_time(2 * OBSERVATION_TIME);
         for host in self.cluster.list_nodes() {
             with_world(|world| world.unblock_paths(host));

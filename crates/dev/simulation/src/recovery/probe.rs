@@ -53,8 +53,12 @@ impl Probe {
     /// Returns the longest time without an answer since the first one.
     pub fn get_longest_outage(&self) -> Option<Duration> {
         let answers = self.0.lock();
-        let times =
-            Vec::from_iter((answers.iter().map(|answer| answer.end)).chain([get_elapsed_time()]));
+        let times = Vec::from_iter(
+            answers
+                .iter()
+                .map(|answer| answer.end)
+                .chain([get_elapsed_time()]),
+        );
         times.windows(2).map(|pair| pair[1] - pair[0]).max()
     }
 }

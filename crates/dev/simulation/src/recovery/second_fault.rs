@@ -15,6 +15,8 @@ use tokio::time::{Instant, sleep};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(10);
 const REQUEST_COUNT: usize = 300;
+/// Half of them have a projection on each node.
+const LARGE_SEGMENT_COUNT: usize = 64;
 const MAX_UPLOAD_LATENCY: Duration = Duration::from_secs(2);
 const MAX_READ_P99: Duration = Duration::from_millis(200);
 
@@ -71,11 +73,57 @@ async fn run_load(client: Client, objects: DataSet) -> Result<[Vec<Duration>; 2]
 }
 
 impl Run {
+    /// Loses an operator, and pauses a node during an upload for which it then has no substitute.
+    pub(super) fn pause_node_during_large_upload(&mut self) -> Result<()> {
+        for host in self.cluster.operators[5].hosts.clone() {
+            self.cluster.kill_process(host);
+        }
+        let hosts = &self.cluster.operators[self.random.random_range(0..5)].hosts;
+        let host = *hosts
+            .choose(&mut self.random)
+            .expect("an operator has nodes");
+        self.objects = DataSet::generate(1, LARGE_SEGMENT_COUNT * SEGMENT_SIZE);
+        let start_upload = |run: &mut Self| {
+            let objects = run.objects.clone();
+            run.cluster
+                .spawn_client(run.cluster.gateways[0], async |client| {
+                    let start_time = Instant::now();
+                    objects.put_objects(client).await?;
+                    anyhow::Ok(start_time.elapsed())
+                })
+        };
+        let upload = start_upload(self);
+        let usual_latency = self.cluster.processes.wait_for_task(upload)??;
+        // The second pause ends before the gateway could have moved the node's segments.
+        for pause_duration in [Duration::from_secs(10), Duration::from_millis(700)] {
+            let upload = start_upload(self);
+            let progress = self.random.random_range(0.7..0.95);
+            self.cluster
+                .processes
+                .advance_time(usual_latency.mul_f64(progress));
+            self.cluster.processes.set_paused(host, true);
+            self.cluster.processes.advance_time(pause_duration);
+            self.cluster.processes.set_paused(host, false);
+            let latency = self.cluster.processes.wait_for_task(upload)??;
+            let delay = latency.saturating_sub(usual_latency);
+            tracing::info!(?usual_latency, ?pause_duration, ?delay);
+            ensure!(
+                delay < MAX_UPLOAD_LATENCY,
+                "delay={delay:?} with pause_duration={pause_duration:?}, expected less than {MAX_UPLOAD_LATENCY:?}"
+            );
+            self.read_objects()?;
+            self.cluster.processes.advance_time(Duration::from_secs(15));
+        }
+        Ok(())
+    }
+
     /// The fault comes before the lost operator's replacement, or just after it.
     pub(super) fn inject_second_fault(&mut self, fault: SecondFault) -> Result<()> {
         let slot = Slot::ALL[5];
         let replacement = self.cluster.add_operator(slot)?;
-        let leader = (self.cluster.wait_for_status("a leader", |_| true)?)
+        let leader = self
+            .cluster
+            .wait_for_status("a leader", |_| true)?
             .catalog
             .leader;
         let host = match fault {
@@ -88,7 +136,8 @@ impl Run {
             _ => (leader.0 as HostId + self.random.random_range(1..5)) % 5,
         };
         let objects = self.objects.clone();
-        let load = (self.cluster)
+        let load = self
+            .cluster
             .spawn_client(self.cluster.gateways[0], |client| run_load(client, objects));
         self.cluster
             .processes

@@ -1,5 +1,6 @@
 //! Lists everything that the catalog has of the selected keys.
 
+use super::ErasureReceipt;
 use crate::{Client, ClientError, ListedVersion, Result};
 use coravel_protocol::command::Refusal;
 use coravel_protocol::erasure::{ERASURE_LEVEL, RemovalCoverage};
@@ -35,7 +36,7 @@ pub struct Inventory {
     /// Only keys that have something.
     pub keys: BTreeMap<String, KeyContents>,
     pub has_bucket: bool,
-    /// The bucket has Object Lock, or its settings are unknown. No recovery record has a lock.
+    /// The bucket has or had Object Lock, or its settings are unknown. No recovery record has a lock.
     pub(super) may_have_lost_locks: bool,
     pub(super) coverage: RemovalCoverage,
 }
@@ -81,6 +82,11 @@ impl LockedVersion {
 type KeyMap = BTreeMap<String, KeyContents>;
 
 impl Inventory {
+    /// Returns whether a restore has lost locks of the hospital, so that any version may have one.
+    pub fn has_unconfirmed_locks(&self) -> bool {
+        self.coverage.locks_lost_at.is_some()
+    }
+
     /// Returns the removed segments of all keys in ascending order, and so by group.
     pub fn list_removed_segments(&self) -> Vec<SegmentId> {
         let removed = self
@@ -93,7 +99,18 @@ impl Inventory {
     }
 }
 
+/// Returns whether `key` continues one of `names` with '/'.
+fn is_child_key(key: &str, names: &BTreeSet<String>) -> bool {
+    key.match_indices('/')
+        .any(|(index, _)| names.contains(&key[..index]))
+}
+
 impl KeyFilter {
+    /// Returns whether `key` continues a selected key with '/'.
+    pub(super) fn has_parent_of(&self, key: &str) -> bool {
+        matches!(self, Self::Keys(keys) if is_child_key(key, keys))
+    }
+
     pub fn matches_key(&self, key: &str) -> bool {
         match self {
             Self::Prefix(prefix) => key.starts_with(prefix),
@@ -128,29 +145,30 @@ impl Client {
             }
         };
         let is_selected = |key: &str| selection.filter.matches_key(key);
-        self.add_removals(bucket, is_selected, &mut keys).await?;
+        let had_object_lock = self.add_removals(bucket, is_selected, &mut keys).await?;
         Ok(Inventory {
             keys,
             has_bucket: entry.is_some(),
-            may_have_lost_locks: entry
-                .is_none_or(|entry| entry.versioning.is_some_and(|state| state.is_lock_enabled)),
+            may_have_lost_locks: had_object_lock
+                || entry.is_none_or(|entry| {
+                    entry.versioning.is_some_and(|state| state.is_lock_enabled)
+                }),
             coverage,
         })
     }
 
     /// Returns a key outside of `selection` that continues one of `names` with '/', and has a
-    /// version, an upload or a removal.
+    /// version, an upload, a removal, or a lost write in `receipt`.
     pub async fn find_unselected_child(
         &self,
         selection: &ErasureSelection,
         names: &BTreeSet<String>,
+        receipt: &ErasureReceipt,
     ) -> Result<Option<String>> {
-        let is_child = |key: &str| {
-            !selection.filter.matches_key(key)
-                && key
-                    .match_indices('/')
-                    .any(|(index, _)| names.contains(&key[..index]))
-        };
+        let is_child = |key: &str| !selection.filter.matches_key(key) && is_child_key(key, names);
+        if let Some(key) = receipt.lost_child_keys.iter().find(|key| is_child(key)) {
+            return Ok(Some(key.clone()));
+        }
         let (bucket, mut removed) = (&selection.bucket, KeyMap::new());
         self.add_removals(bucket, is_child, &mut removed).await?;
         if let Some(key) = removed.into_keys().next() {
@@ -237,12 +255,13 @@ impl Client {
         Ok(keys)
     }
 
+    /// Returns `RemovalPage::had_object_lock`.
     async fn add_removals(
         &self,
         bucket: &str,
         is_selected: impl Fn(&str) -> bool,
         keys: &mut KeyMap,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let mut query = ListRemovals {
             bucket: bucket.to_owned(),
             cursor: None,
@@ -260,7 +279,7 @@ impl Client {
             }
             query.cursor = page.next_cursor;
             if query.cursor.is_none() {
-                return Ok(());
+                return Ok(page.had_object_lock == Some(true));
             }
         }
     }

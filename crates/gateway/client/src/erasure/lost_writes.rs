@@ -8,7 +8,7 @@ use bytes::Bytes;
 use coravel_segment::{RecoveryRecord, SegmentDecoder};
 use coravel_types::{Digest, Geometry, ROW_COUNT, SegmentDescriptor, SegmentId, Slot, SlotSet};
 use futures::{StreamExt, future::join_all, stream};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_CONCURRENT_SEGMENTS: usize = 32;
 
@@ -19,6 +19,8 @@ pub(super) type Holders = BTreeMap<SegmentId, Vec<(SlotNode, Option<Geometry>)>>
 pub(super) struct LostWrites {
     /// The segments of the selected keys.
     pub selected: Vec<(String, SegmentId)>,
+    /// The unselected keys that continue a selected one with '/'.
+    pub child_keys: BTreeSet<String>,
     /// Segments in four slots or more whose record did not decode.
     pub unreadable_count: u64,
 }
@@ -43,11 +45,12 @@ impl Client {
         let mut lost = LostWrites::default();
         while let Some((segment, record)) = records.next().await {
             match record {
-                Some(record)
-                    if record.bucket == selection.bucket
-                        && selection.filter.matches_key(&record.key) =>
-                {
+                Some(record) if record.bucket != selection.bucket => {}
+                Some(record) if selection.filter.matches_key(&record.key) => {
                     lost.selected.push((record.key, segment));
+                }
+                Some(record) if selection.filter.has_parent_of(&record.key) => {
+                    lost.child_keys.insert(record.key);
                 }
                 Some(_) => {}
                 None => lost.unreadable_count += 1,

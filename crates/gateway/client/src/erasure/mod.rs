@@ -1,4 +1,4 @@
-//! The erasure of a patient's data (docs/erasure.md).
+//! The erasure of a patient's data (docs/operations/erasure.md).
 //!
 //! An erasure has no state of its own. Each step starts from an inventory of what the catalog has
 //! now, so it can be repeated after a crash or a restore of the catalog.
@@ -16,7 +16,8 @@ use coravel_protocol::erasure::{
     ErasureCommand, ErasureRequest, ErasureState, MAX_CHUNK_SEGMENT_COUNT,
     MAX_ERASED_SEGMENT_COUNT, hash_erasure_chunk,
 };
-use coravel_protocol::query::{GetVerdicts, ListErasureRequests, Verdict};
+use coravel_protocol::lock_digests::LOCK_DIGEST_LEVEL;
+use coravel_protocol::query::{GetRemovalCoverage, GetVerdicts, ListErasureRequests, Verdict};
 use coravel_types::{ErasureId, SegmentId};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -130,19 +131,38 @@ impl Client {
         self.find_submitted_request(erasure).await
     }
 
-    /// Returns whether a request covers the lost writes in `receipt`. An approved request of several
-    /// chunks counts too: while it is applied, the remaining segments no longer have its hash.
+    /// Returns whether a request covers the lost writes in `receipt`. While the catalog applies a
+    /// request of several chunks, the remaining segments no longer have its hash. So any such request
+    /// counts, and so does a lost write that has become dead since the receipt.
     pub async fn has_erasure_request(
         &self,
         inventory: &Inventory,
         receipt: &ErasureReceipt,
     ) -> Result<bool> {
         let id = hash_segments(&list_unlocked_segments(inventory, receipt));
-        Ok(self.list_erasure_requests().await?.iter().any(|request| {
+        let has_request = self.list_erasure_requests().await?.iter().any(|request| {
             Some(request.id) == id
                 || (request.state == ErasureState::Approved
-                    && request.segment_count > MAX_CHUNK_SEGMENT_COUNT as u64)
-        }))
+                    && request.segment_count > MAX_CHUNK_SEGMENT_COUNT as u64
+                    && request.has_chunks != Some(false))
+        });
+        let lost = Vec::from_iter(receipt.lost_segments.iter().map(|&(_, segment)| segment));
+        Ok(has_request || self.fetch_verdicts(&lost).await?.contains(&Verdict::Dead))
+    }
+
+    /// States that the hospital has set again the locks that a restore has lost, which ends the
+    /// protection of its older data. Returns whether the catalog had recorded such a loss.
+    pub async fn confirm_locks(&self) -> Result<bool> {
+        self.require_feature_level("lock confirmations", LOCK_DIGEST_LEVEL)
+            .await?;
+        let Some(lost_at) = self.run_query(GetRemovalCoverage {}).await?.locks_lost_at else {
+            return Ok(false);
+        };
+        let catalog = self.0.monitor.get_view().get_catalog();
+        catalog
+            .run_command(Command::ConfirmLocks { lost_at })
+            .await?;
+        Ok(true)
     }
 
     /// Returns the hospital's requests that await an approval or have had one recently.

@@ -35,6 +35,9 @@ pub struct ErasureReceipt {
     /// The segments of the selected keys that nodes keep for salvage, each with its key.
     #[serde(skip)]
     pub(super) lost_segments: Vec<(String, SegmentId)>,
+    /// The unselected keys that have such segments, and continue a selected key with '/'.
+    #[serde(skip)]
+    pub(super) lost_child_keys: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -162,6 +165,7 @@ impl Client {
             }
             unknown.extend(lost.selected.iter().map(|(_, segment)| segment));
             receipt.lost_segments = lost.selected;
+            receipt.lost_child_keys = lost.child_keys;
         }
         if !unknown.is_empty() {
             let segment_count = unknown.len() as u64;

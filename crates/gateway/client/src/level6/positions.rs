@@ -60,7 +60,10 @@ impl PositionHistory {
         let response = catalog.run_query(GetPosition {}).await?;
         self.record_position(response.position, queried_at);
         *self.last_replica_clock.lock() = response.wall_clock_ms.zip(Some(Instant::now()));
-        if response.unix_ms.is_none_or(|it| it >= min_unix_ms) {
+        if response
+            .unix_ms
+            .is_none_or(|unix_ms| unix_ms >= min_unix_ms)
+        {
             *self.clock_check.lock() = None;
         } else if self.start_clock_check() {
             let query = query_replica_time(catalog);
@@ -123,7 +126,7 @@ impl PositionHistory {
     /// Returns the wall clock, unless it is ahead of two replicas'. A version that is dated in the
     /// future would pass its date on to the key's later versions.
     pub fn read_modified_unix_ms(&self) -> u64 {
-        let replica_time = self.clock_check.lock().and_then(|it| it.replica_time);
+        let replica_time = self.clock_check.lock().and_then(|check| check.replica_time);
         let max_unix_ms = replica_time.map_or(u64::MAX, |(unix_ms, queried_at)| {
             // Both clocks and the duration are rounded down.
             unix_ms.saturating_add(queried_at.elapsed().as_millis() as u64 + 2)
@@ -178,7 +181,9 @@ impl PositionHistory {
     pub fn is_reached_after(&self, index: CommitIndex, time: Instant) -> bool {
         let entries = self.entries.lock();
         let earlier_count = entries.partition_point(|entry| entry.position.index < index);
-        (earlier_count.checked_sub(1)).is_some_and(|last| entries[last].queried_at >= Some(time))
+        earlier_count
+            .checked_sub(1)
+            .is_some_and(|last| entries[last].queried_at >= Some(time))
     }
 
     /// Returns the latest position that the catalog is known to have reached by `time`.
@@ -217,7 +222,7 @@ mod tests {
         let find_position = |time_ms| {
             history
                 .find_position(started_at + Duration::from_millis(time_ms))
-                .map(|it| it.position)
+                .map(|cached| cached.position)
         };
         assert_eq!(find_position(0), None);
         for time_ms in 40_000..60_000 {
@@ -234,7 +239,9 @@ mod tests {
 
     async fn set_replica_time(history: &PositionHistory, unix_ms: u64) {
         history.start_clock_check();
-        (history.refresh_replica_time(ready(Some(unix_ms)), CLOCK_QUERY_TIMEOUT)).await;
+        history
+            .refresh_replica_time(ready(Some(unix_ms)), CLOCK_QUERY_TIMEOUT)
+            .await;
     }
 
     #[tokio::test(start_paused = true)]
@@ -250,7 +257,9 @@ mod tests {
         };
         assert_eq!(history.complete_clock_check(start_slow_query).await, Ok(()));
         assert!(history.start_clock_check());
-        (history.refresh_replica_time(pending(), CLOCK_QUERY_TIMEOUT)).await;
+        history
+            .refresh_replica_time(pending(), CLOCK_QUERY_TIMEOUT)
+            .await;
         assert_eq!(history.complete_clock_check(pending).await, Ok(()));
         assert_eq!(history.read_modified_unix_ms(), unix_ms - 595_998);
     }

@@ -64,7 +64,8 @@ impl SlowClockCheck {
             let hosts = map.membership.catalog_addresses.keys();
             hosts.map(|&host| query_wall_clock(view, host)).collect()
         };
-        (self.compare_clocks(signer, start_queries, read_wall_clock_ms)).await
+        self.compare_clocks(signer, start_queries, read_wall_clock_ms)
+            .await
     }
 
     /// `start_queries` returns one query per replica. Concurrent calls share their results.
@@ -78,7 +79,10 @@ impl SlowClockCheck {
             return Ok(());
         }
         let count_ahead = |samples: &[ClockSample]| {
-            (samples.iter().filter(|it| it.is_ahead(read_clock_ms))).count()
+            samples
+                .iter()
+                .filter(|sample| sample.is_ahead(read_clock_ms))
+                .count()
         };
         let mut replicas = self.0.lock().await;
         if replicas.expires_at <= Some(Instant::now()) {
@@ -114,7 +118,11 @@ impl SlowClockCheck {
 /// Retries until `host` answers. Returns 0 for a release that does not state its wall clock.
 async fn query_wall_clock(view: &ClusterView, host: CatalogHostId) -> u64 {
     loop {
-        match (view.get_catalog().run_query_on_host(host, GetPosition {})).await {
+        match view
+            .get_catalog()
+            .run_query_on_host(host, GetPosition {})
+            .await
+        {
             Ok(response) => return response.wall_clock_ms.unwrap_or(0),
             Err(_) => sleep(RETRY_DELAY).await,
         }

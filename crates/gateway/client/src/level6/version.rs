@@ -110,8 +110,9 @@ impl EstimatedOrdering {
             let operation = build_operation(modified_unix_ms);
             check_requester()?;
             let positions = &self.client.0.level6.positions;
-            let sent_unix_ms =
-                (positions.estimate_replica_clock_ms()).filter(|_| correction_count == 0);
+            let sent_unix_ms = positions
+                .estimate_replica_clock_ms()
+                .filter(|_| correction_count == 0);
             let commit =
                 self.client
                     .commit_mutation(lease, &self.ordering, operation, sent_unix_ms);

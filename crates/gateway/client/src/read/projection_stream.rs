@@ -67,7 +67,8 @@ impl ProjectionStream {
             let message = self.stream.receive_bytes().await?;
             let message = message.ok_or(TransferError::Truncated { stripe_index })?;
             let size = message.len();
-            (geometry.find_stripes(slot, stripe_index, size))
+            geometry
+                .find_stripes(slot, stripe_index, size)
                 .filter(|stripes| stripes.end <= range.end)
                 .ok_or(TransferError::WrongSize { size, stripe_index })?;
             self.message = message.into_bytes();

@@ -21,7 +21,8 @@ pub(crate) struct RecentSources(VecDeque<(GroupId, SlotSet, Instant)>);
 impl RecentSources {
     /// Returns the slots to prefer for a request of `size` bytes.
     pub(super) fn get_slots(&self, group: GroupId, size: usize, now: Instant) -> SlotSet {
-        (self.0.iter())
+        self.0
+            .iter()
             .find(|entry| size <= MAX_REQUEST_SIZE && entry.0 == group && now < entry.2 + LIFETIME)
             .map_or_else(SlotSet::default, |entry| entry.1)
     }

@@ -5,7 +5,7 @@ use super::hedging::compute_timeout;
 use super::selection::{Candidate, Tier, rank_candidates};
 use super::source::Source;
 use super::subset_decoder::SubsetDecoder;
-use crate::audit::{DecodeFailure, Suspicion};
+use crate::audit::{DecodeFailure, SuspectProjection};
 use crate::cache::StripeCache;
 use crate::health::{Observation, SlotNode, TransferError};
 use crate::{Client, ClientError};
@@ -106,7 +106,10 @@ impl SegmentReader {
         }
         let (state, size) = (&self.client.0, self.get_request_size());
         let (group, slots) = (self.descriptor.id.group, self.collect_slots(|_| true));
-        (state.recent_sources.lock()).record_slots(group, size, slots, Instant::now());
+        state
+            .recent_sources
+            .lock()
+            .record_slots(group, size, slots, Instant::now());
         let table = state.monitor.get_table().lock();
         self.is_distant = self.sources.iter().any(|source| {
             table.get_min_round_trip(source.target.node.operator) >= Some(MIN_DISTANT_ROUND_TRIP)
@@ -243,7 +246,8 @@ impl SegmentReader {
                     .is_some_and(|time| wait_time < time + timeout)
         };
         self.sources.iter().any(is_queued)
-            && self.count_slots(|it| it.has_block(stripe_index) || is_queued(it)) >= ROW_COUNT
+            && self.count_slots(|source| source.has_block(stripe_index) || is_queued(source))
+                >= ROW_COUNT
     }
 
     /// Returns the longest silence that is usual for a source of the current stripe.
@@ -259,7 +263,9 @@ impl SegmentReader {
 
     /// Returns the bytes that a new source would send.
     fn get_request_size(&self) -> usize {
-        (self.descriptor.geometry).get_range_size(Slot::ALL[0], self.stripes.clone())
+        self.descriptor
+            .geometry
+            .get_range_size(Slot::ALL[0], self.stripes.clone())
     }
 
     fn get_lag_stripe_count(&self) -> usize {
@@ -382,13 +388,20 @@ impl SegmentReader {
         let monitor = &self.client.0.monitor;
         let (map, hints) = (monitor.get_view().get_map(), monitor.get_view().get_hints());
         let (segment, size, now) = (self.descriptor.id, self.get_request_size(), Instant::now());
-        let recent_slots =
-            (self.client.0.recent_sources.lock()).get_slots(segment.group, size, now);
+        let recent_slots = self
+            .client
+            .0
+            .recent_sources
+            .lock()
+            .get_slots(segment.group, size, now);
         let request = (segment, size, recent_slots);
         let mut candidates =
             rank_candidates(request, &map, &hints, &monitor.get_table().lock(), now);
         for &target in &self.former_sources {
-            if candidates.iter().all(|it| it.target != target) {
+            if candidates
+                .iter()
+                .all(|candidate| candidate.target != target)
+            {
                 candidates.push(Candidate {
                     target,
                     tier: Tier::Unresponsive,
@@ -404,8 +417,14 @@ impl SegmentReader {
         let count_failures = |node| self.failure_counts.get(&node).copied().unwrap_or(0);
         self.rank_candidates()
             .into_iter()
-            .filter(|it| it.tier <= worst_tier && !excluded_slots.contains(it.target.slot))
-            .filter(|it| self.sources.iter().all(|source| source.target != it.target))
+            .filter(|candidate| {
+                candidate.tier <= worst_tier && !excluded_slots.contains(candidate.target.slot)
+            })
+            .filter(|candidate| {
+                self.sources
+                    .iter()
+                    .all(|source| source.target != candidate.target)
+            })
             .map(|candidate| (candidate, count_failures(candidate.target.node)))
             .min_by_key(|(_, failure_count)| *failure_count)
             .filter(|(_, failure_count)| *failure_count < MAX_FAILURE_COUNT)
@@ -459,12 +478,12 @@ impl SegmentReader {
         };
         state.monitor.record_observation(target, observation);
         if lacks_data {
-            self.report_suspicion(target, false);
+            self.report_suspect_projection(target, false);
         }
     }
 
-    fn report_suspicion(&self, target: SlotNode, is_proven_corrupt: bool) {
-        let suspicion = Suspicion {
+    fn report_suspect_projection(&self, target: SlotNode, is_proven_corrupt: bool) {
+        let suspicion = SuspectProjection {
             target,
             descriptor: self.descriptor,
             is_proven_corrupt,
@@ -481,7 +500,9 @@ impl SegmentReader {
         {
             return None;
         }
-        let (targets, blocks): (Vec<_>, Vec<_>) = (self.sources.iter())
+        let (targets, blocks): (Vec<_>, Vec<_>) = self
+            .sources
+            .iter()
             .filter_map(|source| Some((source.target, source.get_blocks(stripe_index)?)))
             .unzip();
         let decoded = match self.decoder.decode_stripe(stripe_index, &blocks) {
@@ -499,7 +520,7 @@ impl SegmentReader {
                 .record_observation(target, Observation::LackedData);
             self.failure_counts.insert(target.node, 1);
             self.sources.retain(|source| source.target != target);
-            self.report_suspicion(target, true);
+            self.report_suspect_projection(target, true);
         }
         Some(decoded.plaintext)
     }
@@ -538,7 +559,9 @@ impl SegmentReader {
                 state.hedge_budget.lock().refund_bytes(unsent_size);
             }
             if source.is_silent() {
-                (state.monitor).record_observation(source.target, Observation::Silent);
+                state
+                    .monitor
+                    .record_observation(source.target, Observation::Silent);
             } else {
                 source.end_transfer(self.wait_time);
             }

@@ -94,7 +94,9 @@ pub(crate) fn rank_candidates(
 
 /// A node without measurements counts as fast, so that it gets some.
 fn estimate_fetch_time(table: &PeerTable, node: NodeId, size: usize, now: Instant) -> Duration {
-    let latency = table.estimate_latency(node, now).map(|it| it.mean);
+    let latency = table
+        .estimate_latency(node, now)
+        .map(|estimate| estimate.mean);
     let transfer_time = table.estimate_duration(node, size as u64, now);
     let transfer_time = transfer_time.unwrap_or_default().min(MAX_TRANSFER_TIME);
     let load = 1.0 + f64::from(table.count_open_transfers(node)) / DOUBLING_TRANSFER_COUNT;
@@ -161,7 +163,11 @@ mod tests {
                 };
                 let request = (segment, size, recent.get_slots(group, size, now));
                 let candidates = rank_candidates(request, &map, &Default::default(), table, now);
-                SlotSet::from_iter(candidates[..4].iter().map(|it| it.target.slot))
+                SlotSet::from_iter(
+                    candidates[..4]
+                        .iter()
+                        .map(|candidate| candidate.target.slot),
+                )
             };
             Vec::from_iter((0..50).map(select_slots))
         };

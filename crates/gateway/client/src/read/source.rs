@@ -188,7 +188,9 @@ impl Source {
         }
         self.received_size += block.len();
         let table = self.monitor.get_table();
-        let size = (table.lock()).record_received_size(self.target.node, block.len());
+        let size = table
+            .lock()
+            .record_received_size(self.target.node, block.len());
         self.size_per_transfer = size..size;
         self.blocks.push_back(block);
         self.missing_stripes.start += 1;
@@ -208,7 +210,9 @@ impl Source {
         let replied_at = self.replied_at.unwrap_or(wait_time);
         let latency = replied_at.saturating_sub(self.requested_at);
         // Without a reply, `latency` is a lower bound.
-        let estimate = table.estimate_latency(node, now).map(|it| it.mean);
+        let estimate = table
+            .estimate_latency(node, now)
+            .map(|estimate| estimate.mean);
         if self.replied_at.is_some() || Some(latency) > estimate {
             table.record_latency(node, latency, now);
         }
@@ -242,7 +246,8 @@ impl Source {
     }
 
     pub fn get_missing_size(&self) -> usize {
-        (self.geometry).get_range_size(self.target.slot, self.get_missing_stripes())
+        self.geometry
+            .get_range_size(self.target.slot, self.get_missing_stripes())
     }
 
     /// Returns whether nothing has arrived since a hedge took over.

@@ -98,9 +98,10 @@ impl SubsetDecoder {
                 .decode_stripe(stripe_index, *subset, &mut grid)
                 .is_err();
         }
-        let wrong_slots = match self.has_failed {
-            true => decoder.recover_stripe(stripe_index, &blocks, &mut grid)?,
-            false => SlotSet::default(),
+        let wrong_slots = if self.has_failed {
+            decoder.recover_stripe(stripe_index, &blocks, &mut grid)?
+        } else {
+            SlotSet::default()
         };
         self.has_failed = false;
         let wrong_key_slots = std::mem::take(&mut self.wrong_key_slots);

@@ -40,9 +40,9 @@ impl WaitClock {
 
     pub fn get_time(&self) -> Duration {
         self.earlier_waits
-            + self
-                .wait_started_at
-                .map_or(Duration::ZERO, |it| it.elapsed().min(self.max_wait))
+            + self.wait_started_at.map_or(Duration::ZERO, |start_time| {
+                start_time.elapsed().min(self.max_wait)
+            })
     }
 
     /// Starts a wait, and completes when `get_time` reaches `time`. Most waits are short, so an

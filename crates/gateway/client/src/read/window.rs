@@ -229,7 +229,9 @@ impl ReadWindow {
         self.clock.end_wait();
         self.stripe_started_at = self.clock.get_time();
         self.last_long_hedge_at = self.stripe_started_at;
-        self.next_check_at = (self.next_check_at).min(self.clock.get_time() + MIN_CHECK_INTERVAL);
+        self.next_check_at = self
+            .next_check_at
+            .min(self.clock.get_time() + MIN_CHECK_INTERVAL);
         self.has_failed = result.is_err();
         if self.has_failed || self.return_cursor.get_remaining_size() == 0 {
             self.ranges.clear();

@@ -15,8 +15,6 @@ use std::time::Duration;
 
 /// Well below the fastest restart of a node from an older copy of its disk, about 70 ms.
 const MAX_ACKNOWLEDGEMENT_AGE: Duration = Duration::from_millis(20);
-/// Storing more segments again would take longer than waiting for a silent node.
-const MAX_EARLY_REWRITE_COUNT: usize = 8;
 /// Segments per `StatProjections` request.
 const STAT_BATCH_SIZE: usize = 1000;
 /// A sixth transfer or a repair may supply a missing projection between rounds.
@@ -75,9 +73,9 @@ impl Client {
         }
         let mut replies = self.stat_projections(&requests);
         while !missing_counts.is_empty() {
-            let may_end_early = missing_counts.len() <= MAX_EARLY_REWRITE_COUNT;
             let silence = async {
-                let targets = (missing_counts.keys())
+                let targets = missing_counts
+                    .keys()
                     .flat_map(|&index| &segments[index].progress.unconfirmed_targets);
                 let targets = Vec::from_iter(BTreeSet::from_iter(targets.copied()));
                 // No reply is left to wait for once all of them are silent.
@@ -87,7 +85,7 @@ impl Client {
             let reply = tokio::select! {
                 biased;
                 reply = replies.next() => reply,
-                () = silence, if may_end_early => None,
+                () = silence => None,
             };
             let Some(reply) = reply else { break };
             let (index, target) = (reply.segment_index, reply.target);
@@ -254,7 +252,7 @@ mod tests {
             for segment_count in [MAX_UNTRUNCATED_SEGMENT_COUNT, MAX_SEGMENTS_PER_OBJECT] {
                 let mut confirmed = vec![(segment, acknowledgements.clone()); segment_count];
                 truncate_acknowledgements(&mut confirmed);
-                assert!(confirmed.iter().all(|it| it.1.len() >= WRITE_QUORUM));
+                assert!(confirmed.iter().all(|entry| entry.1.len() >= WRITE_QUORUM));
                 let manifest_fields: (Vec<_>, Vec<_>) = confirmed.into_iter().unzip();
                 let size = encode_value(&manifest_fields).len() + OTHER_FIELD_BYTES;
                 assert!(size <= MAX_COMMAND_BYTES, "{size} bytes with node {node}");

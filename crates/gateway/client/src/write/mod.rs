@@ -1,9 +1,9 @@
 //! Streaming writes of objects and parts.
 
 mod confirmation;
-mod inline_task;
 mod placement;
 mod placement_run;
+mod rewrite;
 mod segment_writer;
 mod silent_owners;
 mod transfer;

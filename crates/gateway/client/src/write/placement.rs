@@ -58,7 +58,9 @@ impl PlacementInput<'_> {
         let group_count = self.map.groups.len();
         let preferred = preferred.map(|group| usize::from(group.0));
         let sample = std::iter::repeat_with(|| rng.random_range(0..group_count));
-        let indexes = (preferred.filter(|&index| index < group_count).into_iter())
+        let indexes = preferred
+            .filter(|&index| index < group_count)
+            .into_iter()
             .chain(sample.take(if group_count == 0 { 0 } else { SAMPLE_COUNT }))
             .chain(0..group_count);
         let mut best = None;
@@ -110,7 +112,7 @@ impl PlacementInput<'_> {
 }
 
 pub(crate) fn list_owners(map: &ClusterMap, group: GroupId) -> impl Iterator<Item = SlotNode> {
-    (Slot::ALL.into_iter()).filter_map(move |slot| {
+    Slot::ALL.into_iter().filter_map(move |slot| {
         Some(SlotNode {
             slot,
             node: map.get_owner(group, slot)?,

@@ -11,7 +11,8 @@ use coravel_types::GroupId;
 const MAX_SMALL_SEGMENT_SIZE: usize = 512 << 10;
 const MAX_RUN_SIZE: u64 = 4 << 20;
 const MAX_RUN_COUNT: usize = 64;
-/// A run has at most this share of the small segments so far, so that a few uploads spread too.
+/// While the groups are small, a run has at most this share of the small segments so far, so that
+/// a few uploads spread too.
 const HISTORY_DIVISOR: usize = 32;
 
 /// One client's current run. All sizes are of one projection.
@@ -35,7 +36,11 @@ impl PlacementRun {
 
     /// Returns the group that a segment of `size` bytes should have, if it continues the run.
     pub fn get_preferred_group(&self, size: usize) -> Option<GroupId> {
-        let max_count = MAX_RUN_COUNT.min(self.total_count / HISTORY_DIVISOR);
+        let max_count = if self.max_size as u64 == MAX_RUN_SIZE {
+            MAX_RUN_COUNT
+        } else {
+            MAX_RUN_COUNT.min(self.total_count / HISTORY_DIVISOR)
+        };
         self.group.filter(|_| {
             size <= MAX_SMALL_SEGMENT_SIZE
                 && self.size + size <= self.max_size
@@ -79,11 +84,18 @@ mod tests {
     }
 
     #[test]
-    fn runs_grow_with_the_history_up_to_the_size_of_a_segment() {
+    fn runs_in_small_groups_grow_with_the_history() {
         let mut run = PlacementRun::default();
-        run.set_max_size(u64::MAX);
+        run.set_max_size(MAX_RUN_SIZE / 2);
         assert_eq!(list_run_lengths(&mut run, 76_000, 64), [1; 64]);
         list_run_lengths(&mut run, 76_000, 2000);
+        assert_eq!(list_run_lengths(&mut run, 76_000, 60), [27, 27, 6]);
+    }
+
+    #[test]
+    fn runs_in_large_groups_have_the_size_of_a_segment_from_the_start() {
+        let mut run = PlacementRun::default();
+        run.set_max_size(u64::MAX);
         assert_eq!(list_run_lengths(&mut run, 76_000, 200), [55, 55, 55, 35]);
         assert_eq!(list_run_lengths(&mut run, 0, 130), [64, 64, 2]);
         assert_eq!(list_run_lengths(&mut run, 600_000, 4), [1; 4]);

@@ -8,7 +8,7 @@ use crate::lease::{Lease, WriteLease};
 use crate::{Client, ClientError, ObjectReader, Result};
 use bytes::Bytes;
 use coravel_admission::Tenant;
-use coravel_runtime::{Buffer, PlaintextBuffer};
+use coravel_runtime::{Buffer, PlaintextBuffer, copy_bypassing_cache};
 use coravel_segment::{RecoveryRecord, SegmentEncoder};
 use coravel_types::{
     Geometry, GroupId, ManifestSegment, SLOT_COUNT, SegmentDescriptor, SegmentId, Slot,
@@ -24,10 +24,14 @@ use std::sync::Arc;
 const MAX_BATCH_SIZE: usize = 272 << 10;
 /// Consecutive attempts that send no further batch.
 const MAX_ATTEMPT_COUNT: u32 = 4;
+/// A larger segment's plaintext goes to memory that no cache holds. A normal store would first
+/// load it (journal/upload-cost.md).
+const MAX_CACHED_SEGMENT_SIZE: usize = 4 << 20;
 /// Bounds the plaintext and the backlog of `copy_segment`.
 const MAX_COPY_BUFFER_SIZE: usize = 2 << 20;
 
 /// A segment that is durable on five or six nodes.
+#[derive(Clone)]
 pub(super) struct StoredSegment {
     pub segment: ManifestSegment,
     pub progress: TransferProgress,
@@ -75,7 +79,7 @@ impl SegmentWriter {
         Self::start_for_tenant(client, get_current_tenant(), lease, record).await
     }
 
-    async fn start_for_tenant(
+    pub async fn start_for_tenant(
         client: Client,
         tenant: Tenant,
         lease: Arc<WriteLease>,
@@ -147,12 +151,17 @@ impl SegmentWriter {
         let stripe_size = self.geometry.get_stripe_data_size();
         while !bytes.is_empty() {
             let size = stripe_size.min(self.get_remaining_size());
-            let stripe =
-                (self.partial_stripe).get_or_insert_with(|| PlaintextBuffer::allocate(size));
+            let stripe = self
+                .partial_stripe
+                .get_or_insert_with(|| PlaintextBuffer::allocate(size));
             let free_bytes = &mut stripe[self.written_size % stripe_size..];
             let (head, tail) = bytes.split_at(bytes.len().min(free_bytes.len()));
             let is_stripe_complete = head.len() == free_bytes.len();
-            free_bytes[..head.len()].copy_from_slice(head);
+            if self.data_size > MAX_CACHED_SEGMENT_SIZE {
+                copy_bypassing_cache(&mut free_bytes[..head.len()], head);
+            } else {
+                free_bytes[..head.len()].copy_from_slice(head);
+            }
             if let Some(stripe) = self.partial_stripe.take_if(|_| is_stripe_complete) {
                 let stripe = stripe.into_bytes();
                 share_stripe(&stripe);
@@ -288,7 +297,11 @@ impl Attempt {
             run.get_preferred_group(size)
         };
         let choice = find_writable_group(&client.0.monitor, preferred).await?;
-        (client.0.placement_run.lock()).record_segment(choice.group, size);
+        client
+            .0
+            .placement_run
+            .lock()
+            .record_segment(choice.group, size);
         let segment = lease.allocate_segment_id(choice.group);
         Ok(Self {
             segment,
@@ -310,8 +323,9 @@ impl Attempt {
         let batches =
             geometry.split_into_batches(Slot::ALL[SLOT_COUNT - 1], unsent, MAX_BATCH_SIZE);
         for batch in batches.take_while(|batch| batch.end <= stripes.len() + 1) {
+            let is_last = batch.end == geometry.get_stripe_count();
             let messages = self.encode_batch(batch, stripes)?;
-            self.transfers.send_batch(messages).await?;
+            self.transfers.send_batch(messages, is_last).await?;
         }
         Ok(())
     }
@@ -381,7 +395,9 @@ async fn find_writable_group(
     let owners = list_owners(&monitor.get_view().get_map(), choice.group).collect();
     let probe_owner = |owner: SlotNode| async move {
         let result = monitor.probe_node(owner).await;
-        (result.map(drop)).map_err(|error| monitor.describe_failure(owner.node, &error))
+        result
+            .map(drop)
+            .map_err(|error| monitor.describe_failure(owner.node, &error))
     };
     let choose_again = |group| choose_group(Some(group));
     probe_excluded_owners(choice, owners, probe_owner, choose_again).await
@@ -398,9 +414,11 @@ async fn probe_excluded_owners<F: Future<Output = Result<(), String>>>(
     choose_group: impl Fn(GroupId) -> Option<GroupChoice>,
 ) -> Result<GroupChoice> {
     let group = choice.group;
-    let (mut targets, excluded): (Vec<_>, Vec<_>) =
-        (owners.into_iter()).partition(|owner| choice.targets.contains(owner));
-    let mut probes: FuturesUnordered<_> = (excluded.into_iter())
+    let (mut targets, excluded): (Vec<_>, Vec<_>) = owners
+        .into_iter()
+        .partition(|owner| choice.targets.contains(owner));
+    let mut probes: FuturesUnordered<_> = excluded
+        .into_iter()
         .map(|owner| probe_owner(owner).map(move |result| result.map(|()| owner)))
         .collect();
     let mut failures = Vec::new();
@@ -409,7 +427,9 @@ async fn probe_excluded_owners<F: Future<Output = Result<(), String>>>(
             Ok(owner) => targets.push(owner),
             Err(failure) => failures.push(failure),
         }
-        if let Some(choice) = choose_group(group).filter(|it| it.targets.len() >= WRITE_QUORUM) {
+        if let Some(choice) =
+            choose_group(group).filter(|choice| choice.targets.len() >= WRITE_QUORUM)
+        {
             return Ok(choice);
         }
         if targets.len() >= WRITE_QUORUM {
@@ -448,7 +468,10 @@ mod tests {
             Some(build_choice(later_excluded))
         });
         let targets = search.now_or_never().expect("no probe is pending")?.targets;
-        Ok(targets.iter().map(|it| it.slot.to_index()).collect())
+        Ok(targets
+            .iter()
+            .map(|target| target.slot.to_index())
+            .collect())
     }
 
     #[test]

@@ -3,17 +3,17 @@
 //! The encoding task sends each batch itself, while it is in cache. One other task continues the
 //! transfers that have to wait.
 
-use super::inline_task::InlineTask;
 use super::silent_owners::wait_for_silent_owners;
 use crate::admission::{Admission, OpenUpload};
 use crate::health::{NodeMonitor, Observation, SlotNode, TransferError, limit_transfer};
+use crate::inline_task::InlineTask;
 use crate::{Client, ClientError, Result};
 use coravel_admission::Tenant;
 use coravel_protocol::command::Acknowledgement;
 use coravel_protocol::node::{NodeFailure, NodeRequest};
 use coravel_rpc::receive_reply;
 use coravel_runtime::Buffer;
-use coravel_transport::{MIN_BULK_SIZE, Stream, StreamOptions, TransportError};
+use coravel_transport::{MIN_BULK_SIZE, Stream, StreamOptions, TransportError, batch_writes};
 use coravel_types::{
     DiskIncarnation, Geometry, ProjectionDigests, ProjectionHeader, ROW_COUNT, SLOT_COUNT,
     SegmentId, WRITE_QUORUM, WorkClass,
@@ -29,6 +29,8 @@ use tokio::time::{Instant, timeout};
 
 /// The encoder waits until five transfers have at most this many unsent batches.
 const MAX_BACKLOG_COUNT: usize = 2;
+/// With more open uploads to a node, its one serial thread may be what they wait for.
+const MAX_SERIAL_UPLOAD_COUNT: u32 = 16;
 /// How long a sixth transfer may continue after the quorum.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -133,7 +135,7 @@ fn decide_quorum(states: &[TransferState], min_sent_count: usize, quorum: usize)
 }
 
 fn has_denial(states: &[TransferState]) -> bool {
-    (states.iter()).any(|state| {
+    states.iter().any(|state| {
         matches!(
             state,
             TransferState::Failed {
@@ -237,7 +239,7 @@ impl TransferSet {
     }
 
     /// Queues one data message per slot. The slowest of six nodes never delays the return.
-    pub async fn send_batch(&mut self, batch: [Buffer; SLOT_COUNT]) -> Result<()> {
+    pub async fn send_batch(&mut self, batch: [Buffer; SLOT_COUNT], is_last: bool) -> Result<()> {
         let mut batch = batch.map(Some);
         for transfer in &self.transfers {
             if let Some(blocks) = batch[transfer.target.slot.to_index()].take() {
@@ -245,7 +247,11 @@ impl TransferSet {
             }
         }
         self.batch_count += 1;
-        self.task.poll_now();
+        // The digests follow the only batch at once, and share its system call.
+        if is_last && self.batch_count == 1 {
+            return Ok(());
+        }
+        batch_writes(|| self.task.poll_now());
         if self.batch_count > 1 {
             tokio::task::yield_now().await;
         }
@@ -282,7 +288,7 @@ impl TransferSet {
         for transfer in &self.transfers {
             transfer.queue.push_message(Message::Digests(digests));
         }
-        self.task.poll_now();
+        batch_writes(|| self.task.poll_now());
         self.wait_for_quorum(usize::MAX).await?;
         let progress = self.progress.clone();
         if self.quorum == WRITE_QUORUM {
@@ -323,7 +329,11 @@ impl TransferSet {
     /// Returns false if the quorum is to be given up before a transfer has changed its state.
     async fn wait_for_progress(&mut self, min_sent_count: usize) -> bool {
         let (lagging_targets, state) = (self.list_lagging_targets(min_sent_count), &self.client.0);
-        let live_count = (self.progress.states.borrow().iter())
+        let live_count = self
+            .progress
+            .states
+            .borrow()
+            .iter()
             .filter(|state| !matches!(state, TransferState::Failed { .. }))
             .count();
         // If fewer nodes keep up, the cause is more likely this process's own link.
@@ -472,6 +482,7 @@ impl ProjectionSender {
         let options = StreamOptions {
             class: WorkClass::Upload,
             is_bulk: size >= MIN_BULK_SIZE,
+            prefers_serial_thread: upload.other_count < Some(MAX_SERIAL_UPLOAD_COUNT),
             ..self.monitor.get_options()
         };
         let mut stream = self

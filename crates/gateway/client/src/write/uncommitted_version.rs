@@ -1,15 +1,15 @@
 //! Commits the manifest of a version whose segments are stored.
 
-use super::segment_writer::{SegmentWriter, StoredSegment};
+use super::rewrite::has_quorum;
 use super::version_order::VersionOrder;
 use super::version_writer::VersionSegments;
 use crate::lease::WriteLease;
 use crate::tickets::convert_commit_error;
-use crate::{ObjectInfo, ObjectReader, Result};
+use crate::{ObjectInfo, Result};
 use coravel_protocol::command::{Acknowledgement, Operation, Refusal, StoredManifest};
 use coravel_rpc::CatalogError;
 use coravel_segment::{ObjectAttributes, RecoveryRecord, SegmentRole, seal_manifest};
-use coravel_types::{ClusterMap, ManifestSegment, VersionId, WRITE_QUORUM};
+use coravel_types::{ManifestSegment, VersionId};
 
 /// Refusals for the segments or the lease. `VersionOrder` limits those for the order.
 const MAX_REFUSAL_COUNT: u32 = 3;
@@ -22,6 +22,7 @@ pub(crate) struct UncommittedVersion {
     order: VersionOrder,
     attributes: ObjectAttributes,
     part_segments: Vec<ConfirmedSegment>,
+    has_awaited_owners: bool,
 }
 
 impl UncommittedVersion {
@@ -36,6 +37,7 @@ impl UncommittedVersion {
             order,
             attributes,
             part_segments,
+            has_awaited_owners: false,
         }
     }
 
@@ -140,6 +142,7 @@ impl UncommittedVersion {
                 .iter()
                 .any(|stored| stored.segment.descriptor.id == id)
         };
+        let is_quorum_refusal = matches!(refusal, Refusal::TooFewAcknowledgements { .. });
         let refused_segment = match refusal {
             Refusal::TooFewAcknowledgements { segment, .. } if is_new(segment) => Some(segment),
             Refusal::TooFewAcknowledgements { .. } | Refusal::LeaseClosed => None,
@@ -159,62 +162,21 @@ impl UncommittedVersion {
             self.segments.expired_leases.push(expired);
         }
         let map = self.segments.client.refresh_map().await?;
-        for index in 0..self.segments.stored.len() {
-            let id = self.segments.stored[index].segment.descriptor.id;
-            if Some(id) == refused_segment
-                || id.lease != self.segments.lease.get_id()
-                || !has_quorum(&self.segments.stored[index], &map)
-            {
-                self.segments.stored[index] = self.rewrite_segment(index).await?;
-            }
+        let (stored, lease) = (&self.segments.stored, self.segments.lease.get_id());
+        let indexes = Vec::from_iter((0..stored.len()).filter(|&index| {
+            let id = stored[index].segment.descriptor.id;
+            Some(id) == refused_segment || id.lease != lease || !has_quorum(&stored[index], &map)
+        }));
+        let lacks_only_quorum = |&index: &usize| {
+            stored[index].segment.descriptor.id.lease == lease && !has_quorum(&stored[index], &map)
+        };
+        // Only once, so that a node that pauses repeatedly cannot exhaust the attempts.
+        if is_quorum_refusal
+            && indexes.iter().all(lacks_only_quorum)
+            && !std::mem::replace(&mut self.has_awaited_owners, true)
+        {
+            return self.segments.rewrite_unless_confirmed(&indexes).await;
         }
-        Ok(())
+        self.segments.rewrite_segments(&indexes).await
     }
-
-    /// The plaintext has been released, so it is read back from the nodes that acknowledged it.
-    async fn rewrite_segment(&self, index: usize) -> Result<StoredSegment> {
-        self.segments.client.0.metrics.segment_retries.inc();
-        let (segment, record) = (
-            self.segments.stored[index].segment,
-            self.segments.build_record(index),
-        );
-        let transfers = self.segments.stored[index]
-            .progress
-            .list_durable_transfers();
-        let sources = transfers.into_iter().map(|(target, ..)| target).collect();
-        let mut reader =
-            ObjectReader::from_uncommitted_segment(self.segments.client.clone(), segment, sources)?;
-        let mut writer = SegmentWriter::start(
-            self.segments.client.clone(),
-            self.segments.lease.clone(),
-            &record,
-        )
-        .await?;
-        while let Some(chunk) = reader.read_chunk().await? {
-            writer.write_bytes(&chunk, |_| {}).await?;
-        }
-        writer.finish(record).await
-    }
-}
-
-/// Applies the catalog's rule for a commit (I10) to `map`.
-fn has_quorum(stored: &StoredSegment, map: &ClusterMap) -> bool {
-    let group = stored.segment.descriptor.id.group;
-    let is_current = |Acknowledgement {
-                          node,
-                          disk_incarnation,
-                      }: &Acknowledgement| {
-        super::list_owners(map, group).any(|owner| owner.node == *node)
-            && map
-                .nodes
-                .get(node)
-                .is_some_and(|record| record.registration.disk_incarnation == *disk_incarnation)
-    };
-    stored
-        .progress
-        .list_acknowledgements()
-        .into_iter()
-        .filter(is_current)
-        .count()
-        >= WRITE_QUORUM
 }

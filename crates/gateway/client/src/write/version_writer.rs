@@ -45,7 +45,7 @@ pub(super) struct VersionSegments {
     body_size: u64,
 }
 
-async fn join_task<T>(task: AbortOnDropHandle<Result<T>>) -> Result<T> {
+pub(super) async fn join_task<T>(task: AbortOnDropHandle<Result<T>>) -> Result<T> {
     task.await.unwrap_or(Err(ClientError::AlreadyFailed))
 }
 
@@ -148,7 +148,11 @@ impl VersionWriter {
     /// and if necessary without its slowest node.
     fn charge_buffers(&mut self, received_size: usize) {
         let mut size = self.current.get_buffered_size();
-        if (self.finishing.as_ref()).is_some_and(|task| !task.is_finished()) {
+        if self
+            .finishing
+            .as_ref()
+            .is_some_and(|task| !task.is_finished())
+        {
             size += self.version.client.0.config.segment_size;
         }
         self.permit.record_progress(received_size);
@@ -225,12 +229,13 @@ impl VersionWriter {
 }
 
 fn check_segment_count(count: u64) -> Result<u32> {
-    match count <= MAX_SEGMENTS_PER_OBJECT as u64 {
-        true => Ok(count as u32),
-        false => Err(ClientError::TooManySegments {
+    if count <= MAX_SEGMENTS_PER_OBJECT as u64 {
+        Ok(count as u32)
+    } else {
+        Err(ClientError::TooManySegments {
             count,
             max_count: MAX_SEGMENTS_PER_OBJECT,
-        }),
+        })
     }
 }
 

@@ -60,7 +60,9 @@ impl ActivatedKeys {
     fn add_keyring(&self, keyring: &Keyring) -> Self {
         let mut result = self.clone();
         let activated_keys = keyring.list_keys().skip(1).filter(|key| !key.is_pending);
-        (result.activated_ids).extend(activated_keys.map(|key| key.id));
+        result
+            .activated_ids
+            .extend(activated_keys.map(|key| key.id));
         for key in keyring.list_keys() {
             result.lost_ids.remove(&key.id);
         }

@@ -120,7 +120,8 @@ impl AccessKeyCache {
         let document = read_document(&self.0.client).await?;
         let revocations = self.merge_revocations(&document);
         let keys = document.open_keys(&self.0.client.get_endpoint().get_credentials());
-        let keys: HashMap<_, _> = (keys.into_iter())
+        let keys: HashMap<_, _> = keys
+            .into_iter()
             .filter(|key| !revocations.revoked_ids.contains(&key.id))
             .map(|key| (key.id.clone(), Arc::new(key)))
             .collect();
@@ -218,7 +219,8 @@ impl AccessKeyCache {
         // Only the hospital's own keyring opens its access keys, so a trial keyring marks nothing.
         if !self.0.snapshot.load().keys.is_empty() {
             mark_superseded_keys(client, marked_ids).await?;
-            (self.record_keyring(&activated_keys, &client.get_keyring())).await?;
+            self.record_keyring(&activated_keys, &client.get_keyring())
+                .await?;
         }
         Ok(())
     }
@@ -228,8 +230,12 @@ impl AccessKeyCache {
         setting: &ActivatedKeys,
         keyring: &Keyring,
     ) -> Result<(), GatewayError> {
-        (setting.record_keyring(&self.0.client, keyring, &self.0.keyring_file)).await?;
-        (self.0.recorded_key_id).store(Arc::new(keyring.get_sealing_key_id()));
+        setting
+            .record_keyring(&self.0.client, keyring, &self.0.keyring_file)
+            .await?;
+        self.0
+            .recorded_key_id
+            .store(Arc::new(keyring.get_sealing_key_id()));
         Ok(())
     }
 
@@ -278,7 +284,9 @@ impl AccessKeyCache {
                 .is_some_and(|at| at.elapsed() < READINESS_TIMEOUT);
             let problem = match &**self.0.refresh_error.load() {
                 Some(error) if !is_fresh => Some(format!("cannot read the access keys: {error}")),
-                _ => (snapshot.lacks_every_secret()).then(|| SEALED_SECRET_MESSAGE.to_owned()),
+                _ => snapshot
+                    .lacks_every_secret()
+                    .then(|| SEALED_SECRET_MESSAGE.to_owned()),
             };
             readiness.set_problem(ProblemKind::Catalog, problem);
             let has_access_keys = is_fresh && self.0.has_checked_keyring.load(Ordering::Acquire);
@@ -312,7 +320,10 @@ impl AccessKeyCache {
     }
 
     fn is_key_revoked(&self, id: &str) -> bool {
-        let known = (self.0.record).add_key_revocations(&KeyRevocations::default());
+        let known = self
+            .0
+            .record
+            .add_key_revocations(&KeyRevocations::default());
         known.revoked_ids.contains(id)
     }
 

@@ -39,7 +39,8 @@ impl KeyRevocations {
         self.revoked_ids.extend(other.revoked_ids.iter().cloned());
         if let Some(other_ids) = &other.migrated_ids {
             let own_ids = self.migrated_ids.get_or_insert_with(|| other_ids.clone());
-            (self.revoked_ids).extend(other_ids.difference(own_ids).cloned());
+            self.revoked_ids
+                .extend(other_ids.difference(own_ids).cloned());
             let times = self.migration_time.into_iter().chain(other.migration_time);
             self.migration_time = times.min().or_else(|| Some(read_wall_clock_ms() / 1000));
         }
@@ -99,7 +100,11 @@ impl KeyDocument {
     pub fn select_revocations(&self, known: &KeyRevocations) -> KeyRevocations {
         let mut revocations = self.revocations.clone();
         if let (Some(ids), Some(time)) = (&mut revocations.migrated_ids, known.migration_time) {
-            for key in self.keys.iter().filter(|it| it.created_unix_seconds > time) {
+            for key in self
+                .keys
+                .iter()
+                .filter(|key| key.created_unix_seconds > time)
+            {
                 ids.remove(&key.id);
             }
         }
@@ -112,7 +117,7 @@ impl KeyDocument {
         let opened = self
             .envelopes
             .iter()
-            .flat_map(|it| it.open(&decryption_keys));
+            .flat_map(|envelope| envelope.open(&decryption_keys));
         let mut secrets: Secrets = opened.flatten().collect();
         let keys = self.keys.iter().map(|key| AccessKey {
             secret: secrets.remove(&key.id).or(key.secret.clone()),
@@ -127,7 +132,8 @@ impl KeyDocument {
     /// If the result would exceed `MAX_DOCUMENT_SIZE`, a new secret is refused, and otherwise only
     /// the revoked keys are removed. That shrinks the document, so a revocation always fits.
     pub fn seal_secrets(&mut self, endpoint: &Endpoint) -> Result<(), GatewayError> {
-        (self.keys).retain(|key| !self.revocations.revoked_ids.contains(&key.id));
+        self.keys
+            .retain(|key| !self.revocations.revoked_ids.contains(&key.id));
         let mut sealed = self.clone();
         sealed.update_envelopes(endpoint)?;
         if sealed == *self {
@@ -147,7 +153,9 @@ impl KeyDocument {
     }
 
     fn compute_size(&self) -> usize {
-        (serde_json::to_vec(self).expect("the document is serializable")).len()
+        serde_json::to_vec(self)
+            .expect("the document is serializable")
+            .len()
     }
 
     fn update_envelopes(&mut self, endpoint: &Endpoint) -> Result<(), PkiError> {
@@ -163,12 +171,15 @@ impl KeyDocument {
             envelope.key_ids == known_ids && recipients.accepts_keys(&envelope.list_recipients())
         };
         let has_unknown_secret = |envelope: &SecretEnvelope| {
-            (self.keys.iter())
+            self.keys
+                .iter()
                 .any(|key| envelope.key_ids.contains(&key.id) && !known_ids.contains(&key.id))
         };
-        (self.envelopes).retain(|envelope| is_current(envelope) || has_unknown_secret(envelope));
+        self.envelopes
+            .retain(|envelope| is_current(envelope) || has_unknown_secret(envelope));
         if !secrets.is_empty() && !self.envelopes.iter().any(is_current) {
-            (self.envelopes).push(SecretEnvelope::seal(&secrets, &recipients.required)?);
+            self.envelopes
+                .push(SecretEnvelope::seal(&secrets, &recipients.required)?);
         }
         self.keys.iter_mut().for_each(|key| key.secret = None);
         Ok(())
@@ -193,12 +204,13 @@ mod tests {
         has_new_authority: bool,
     ) -> Endpoint {
         let subject = Subject::Hospital(hospital);
-        let authority = match has_new_authority {
-            true => (cluster
+        let authority = if has_new_authority {
+            cluster
                 .get_authority(Subject::Root)
-                .issue_authority(subject))
-            .unwrap(),
-            false => cluster.get_authority(subject),
+                .issue_authority(subject)
+                .unwrap()
+        } else {
+            cluster.get_authority(subject)
         };
         let credentials =
             authority.issue_credentials(Identity::Gateway(GatewayId { hospital, index }));
@@ -224,7 +236,8 @@ mod tests {
     #[tokio::test]
     async fn secrets_open_only_for_the_hospitals_current_gateways() {
         let cluster = TestCluster::new();
-        let [first, successor] = [0, 1].map(|it| create_gateway(&cluster, HOSPITAL, it, false));
+        let [first, successor] =
+            [0, 1].map(|index| create_gateway(&cluster, HOSPITAL, index, false));
         let unrelated = create_gateway(&cluster, HOSPITAL, 2, true);
         let foreign = create_gateway(&cluster, HospitalId(2), 0, false);
         let mut document = parse_format1(&["A"]);
@@ -331,7 +344,7 @@ mod tests {
         let mut document = parse_format1(&["A"]);
         let recipients = gateways
             .iter()
-            .map(|it| it.get_credentials().sign_recipient());
+            .map(|gateway| gateway.get_credentials().sign_recipient());
         document.recipients = recipients.take(299).collect::<Result<_, _>>().unwrap();
         document.seal_secrets(&gateways[299]).unwrap();
         assert_eq!(document.recipients.len(), MAX_RECIPIENT_COUNT);
@@ -359,7 +372,8 @@ mod tests {
     #[tokio::test]
     async fn full_document_refuses_a_new_key_and_takes_a_revocation() {
         let cluster = TestCluster::new();
-        let [first, unlisted] = [0, 1].map(|it| create_gateway(&cluster, HOSPITAL, it, false));
+        let [first, unlisted] =
+            [0, 1].map(|index| create_gateway(&cluster, HOSPITAL, index, false));
         let mut document = parse_format1(&["A", "B"]);
         document.seal_secrets(&first).unwrap();
         document.keys[1].description = "x".repeat(MAX_DOCUMENT_SIZE - document.compute_size());

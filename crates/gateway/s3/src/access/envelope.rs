@@ -28,14 +28,17 @@ struct SealedDataKey {
 }
 
 fn create_cipher(data_key: &[u8]) -> Option<LessSafeKey> {
-    (UnboundKey::new(&AES_256_GCM_SIV, data_key).ok()).map(LessSafeKey::new)
+    UnboundKey::new(&AES_256_GCM_SIV, data_key)
+        .ok()
+        .map(LessSafeKey::new)
 }
 
 impl SecretEnvelope {
     pub fn seal(secrets: &Secrets, recipients: &BTreeSet<[u8; 32]>) -> Result<Self, PkiError> {
         let data_key: [u8; 32] = rand::random();
         let mut ciphertext = serde_json::to_vec(secrets).expect("strings are serializable");
-        (create_cipher(&data_key).expect("data_key has 256 bits"))
+        create_cipher(&data_key)
+            .expect("data_key has 256 bits")
             .seal_in_place_append_tag(Nonce::from(&[0; NONCE_LEN]), Aad::empty(), &mut ciphertext)
             .expect("the secrets are below the message limit of GCM-SIV");
         let data_keys = recipients.iter().map(|&recipient| {
@@ -55,7 +58,10 @@ impl SecretEnvelope {
     pub fn open(&self, keys: &[Arc<MaskSecret>]) -> Option<Secrets> {
         let data_key = keys.iter().find_map(|key| {
             let recipient = key.get_public_key().0;
-            let sealed = self.data_keys.iter().find(|it| it.recipient == recipient)?;
+            let sealed = self
+                .data_keys
+                .iter()
+                .find(|data_key| data_key.recipient == recipient)?;
             key.open_secret(&sealed.ciphertext)
         })?;
         let (nonce, mut buffer) = (Nonce::from(&[0; NONCE_LEN]), self.ciphertext.clone());

@@ -111,10 +111,12 @@ pub async fn reset_access_keys(client: &Client, lost_key_id: KeyId) -> Result<()
 
 fn upgrade_document(stored: Option<StoredKeys>) -> Result<KeyDocument, GatewayError> {
     let document = stored.map(KeyDocument::try_from).transpose();
-    (document.map(Option::unwrap_or_default)).map_err(|reason| GatewayError::InvalidSetting {
-        name: get_setting_name().name,
-        reason,
-    })
+    document
+        .map(Option::unwrap_or_default)
+        .map_err(|reason| GatewayError::InvalidSetting {
+            name: get_setting_name().name,
+            reason,
+        })
 }
 
 pub(super) async fn read_document(client: &Client) -> Result<KeyDocument, GatewayError> {

@@ -442,10 +442,17 @@ impl S3Access for AccessPolicy {
         }
         rule.check_parameters(&state.head.query)?;
         rule.check_headers(&state.head.headers)?;
-        (state.wait_for_admission(&self.client, &self.connections, &caller.0.id)).await?;
+        state
+            .wait_for_admission(&self.client, &self.connections, &caller.0.id)
+            .await?;
         if rule.is_mutation() {
             // Another gateway may have activated it, because the sealing key has been disclosed.
-            if (self.client.get_keyring().list_keys()).any(|key| key.is_pending) {
+            if self
+                .client
+                .get_keyring()
+                .list_keys()
+                .any(|key| key.is_pending)
+            {
                 let lookup = ActivatedKeys::read_setting(&self.client);
                 let (setting, ()) = Box::pin(join(lookup, self.client.sample_position())).await;
                 setting.into_s3()?.activate_pending_keys(&self.client);

@@ -42,7 +42,10 @@ pub(super) fn update_recipients(
     while indexes.len() > MAX_RECIPIENT_COUNT {
         indexes.remove(usize::from(recipients[indexes[0]] == own));
     }
-    *recipients = indexes.iter().map(|&it| recipients[it].clone()).collect();
+    *recipients = indexes
+        .iter()
+        .map(|&index| recipients[index].clone())
+        .collect();
     Ok(())
 }
 
@@ -60,11 +63,17 @@ impl EncryptionKeys {
     pub fn new(recipients: &[Recipient], credentials: &Credentials) -> Result<Self, PkiError> {
         let own_chain = credentials.get_chain();
         let mut authority_keys = BTreeSet::new();
-        for chain in recipients.iter().map(|it| &it.chain).chain([&own_chain]) {
+        for chain in recipients
+            .iter()
+            .map(|recipient| &recipient.chain)
+            .chain([&own_chain])
+        {
             authority_keys.insert(list_public_keys(chain)?.pop());
         }
         let collect_keys = |count_per_recipient| {
-            let keys = recipients.iter().map(|it| &it.encryption_keys);
+            let keys = recipients
+                .iter()
+                .map(|recipient| &recipient.encryption_keys);
             let keys = keys.flat_map(|keys| keys.iter().take(count_per_recipient));
             keys.map(|key| key.0).collect()
         };

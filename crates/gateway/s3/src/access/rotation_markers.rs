@@ -49,7 +49,10 @@ pub(super) async fn mark_superseded_keys(
         if marked_ids.contains(&id) {
             continue;
         }
-        match (client.set_setting(&build_marker_name(id), None, Some(&[]), &keyring)).await {
+        match client
+            .set_setting(&build_marker_name(id), None, Some(&[]), &keyring)
+            .await
+        {
             Ok(()) | Err(ClientError::Refused(Refusal::PreconditionFailed)) => {
                 marked_ids.insert(id)
             }

@@ -133,7 +133,8 @@ impl ArrivalClock {
 
     /// Returns whether a read that starts at `now` needs `SocketRead::unread_data`.
     pub fn needs_inspection(&self, now: Instant) -> bool {
-        (self.drained_at).is_none_or(|time| now - time >= ARRIVAL_RESOLUTION)
+        self.drained_at
+            .is_none_or(|time| now - time >= ARRIVAL_RESOLUTION)
     }
 
     pub fn record_read(&mut self, read: SocketRead) {
@@ -150,7 +151,8 @@ impl ArrivalClock {
         // about 250 ms. So the gateway's own record of its stalls dates a full socket.
         let polled_at = self.waiting_since.take().unwrap_or(now);
         let has_read_gap = polled_at - self.served_at > MAX_READ_GAP;
-        let pause_starts = (self.list_pauses(received_at, now))
+        let pause_starts = self
+            .list_pauses(received_at, now)
             .filter(|pause| may_block_sender || pause.end - pause.start > MAX_PROCESS_PAUSE)
             .map(|pause| pause.start);
         self.stalled_at = pause_starts
@@ -174,7 +176,8 @@ impl ArrivalClock {
         if self.has_read {
             min_end = min_end.max(self.served_at);
         }
-        (std::iter::once(&self.monitor).chain(&self.upload_monitor))
+        std::iter::once(&self.monitor)
+            .chain(&self.upload_monitor)
             .filter_map(move |monitor| monitor.find_stall(min_end, now))
     }
 

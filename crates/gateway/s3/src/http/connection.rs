@@ -2,6 +2,7 @@
 
 use super::RequestHandler;
 use super::arrival::{ArrivalClock, StallMonitor};
+use super::client_socket::ClientSocket;
 use super::client_timer::{ClientTimer, wait_for_client};
 use super::connection_limit::{ConnectionLimit, MAX_WAITING_COUNT};
 use super::driver_handoff::DriverHandoff;
@@ -26,14 +27,14 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::{Duration, UNIX_EPOCH};
 use std::{io, pin::pin};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
@@ -242,10 +243,9 @@ impl HttpServer {
         address: SocketAddr,
         arrival: ArrivalClock,
     ) -> io::Result<()> {
-        socket.set_nonblocking(true)?;
-        let mut socket = TcpStream::from_std(socket)?;
+        let mut socket = ClientSocket::new(socket)?;
         let requester = Arc::new(HttpRequester {
-            descriptor: socket.as_raw_fd(),
+            descriptor: socket.as_fd().as_raw_fd(),
             arrival: Mutex::new(arrival),
             permit: CurrentPermit::default(),
             is_write_blocked: AtomicBool::default(),

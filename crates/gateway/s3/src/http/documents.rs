@@ -16,7 +16,8 @@ pub(super) fn prepare_request_document(document: &[u8]) -> S3Result<Vec<u8>> {
     for piece in document.split_inclusive(|&byte| byte == b';') {
         let start = piece.iter().rposition(|&byte| byte == b'&').unwrap_or(0);
         // s3s refuses most references above U+FFFF.
-        match parse_character_reference(&piece[start..]).filter(|&it| it > '\u{ffff}') {
+        match parse_character_reference(&piece[start..]).filter(|&character| character > '\u{ffff}')
+        {
             Some(character) => {
                 output.extend(&piece[..start]);
                 output.extend(character.encode_utf8(&mut [0; 4]).bytes());
@@ -47,9 +48,10 @@ pub(super) fn escape_control_characters(body: &mut s3s::Body) {
     };
     let mut escaped = Vec::with_capacity(document.len());
     for byte in document {
-        match needs_escape(&byte) {
-            true => escaped.extend_from_slice(format!("&#{byte};").as_bytes()),
-            false => escaped.push(byte),
+        if needs_escape(&byte) {
+            escaped.extend_from_slice(format!("&#{byte};").as_bytes())
+        } else {
+            escaped.push(byte)
         }
     }
     *body = escaped.into();

@@ -10,6 +10,7 @@ use super::headers::{
     parse_query,
 };
 use super::interim_response::expects_continue;
+use super::keep_alive::{is_sealed_listing, run_with_keep_alive};
 use super::rate_guard::{CurrentPermit, RateGuard};
 use super::refusal_pacer::RefusalPacer;
 use super::request_state::{BodySource, RequestBody, RequestHead, ResponseBody};
@@ -87,7 +88,10 @@ impl Drop for PendingRequest<'_> {
     fn drop(&mut self) {
         if let Some((mut parts, body)) = self.request.take().map(Request::into_parts) {
             let permit = CurrentPermit::default();
-            drop((self.handler).admit_request(&mut parts, body, self.client_address, &permit));
+            drop(
+                self.handler
+                    .admit_request(&mut parts, body, self.client_address, &permit),
+            );
         }
     }
 }
@@ -135,7 +139,11 @@ impl RequestHandler {
         let routing = async {
             buffer_small_body(self.route_request(parts, &state, admission).await?, is_head).await
         };
-        let signature = (state.head.signature.as_ref()).filter(|_| self.checks_signed_dates);
+        let signature = state
+            .head
+            .signature
+            .as_ref()
+            .filter(|_| self.checks_signed_dates);
         let signed_header = signature.and_then(|signature| {
             Some(SignedHeader {
                 date: signature.build_signature_date(&state.head.headers, client_address.ip())?,
@@ -302,61 +310,77 @@ impl RequestHandler {
         Ok(response)
     }
 
-    async fn call_s3_service(&self, mut parts: Parts, state: &Arc<RequestState>) -> HttpResponse {
-        if let Some(form) = &state.head.form {
-            form.convert_request(&mut parts, &state.head.headers);
-        }
-        if let Err(error) = remove_withheld_fields(&mut parts) {
-            return create_error_response(error);
-        }
-        encode_literal_metadata(&mut parts.headers);
-        encode_copy_source_spaces(&mut parts.headers);
-        parts.extensions.insert(state.clone());
-        let body = s3s::Body::http_body(RequestBody(state.clone()));
-        let result = self.s3_service.call(Request::from_parts(parts, body)).await;
-        let mut response =
-            result.unwrap_or_else(|_| create_error_response(s3_error!(InternalError)));
-        if let Some(form) = &state.head.form
-            && response.status().is_success()
+    async fn call_s3_service(&self, parts: Parts, state: &Arc<RequestState>) -> HttpResponse {
+        // An HTTP/1.0 response has no chunks, so an aborted one would look complete.
+        if parts.method != Method::GET
+            || parts.version == hyper::Version::HTTP_10
+            || state.record.lock().key.is_some()
         {
-            form.convert_response(&mut response);
+            return run_operation(&self.s3_service, parts, state).await;
         }
-        escape_control_characters(response.body_mut());
-        if state.head.query.contains_key("attributes") {
-            unquote_etag(response.body_mut());
-        }
-        if state.head.query.contains_key("versions") {
-            rename_delete_markers(response.body_mut());
-        }
-        let version_id = get_header_text(response.headers(), "x-amz-version-id").or(state
-            .head
-            .query
-            .get("versionId")
-            .map(String::as_str));
-        if let Some(name) = version_id.and_then(|id| id.parse::<VersionName>().ok()) {
-            state.update_record(|record| record.version_id = Some(name.to_string()));
-        }
-        if !state.record.lock().unauthentic_keys.is_empty() {
-            clear_empty_etags(response.body_mut());
-        }
-        let is_encrypted = |name: &str| ENCRYPTED_OPERATIONS.contains(&name);
-        if response.status().is_success()
-            && state
-                .record
-                .lock()
-                .operation
-                .as_deref()
-                .is_some_and(is_encrypted)
-        {
-            let algorithm = HeaderValue::from_static("AES256");
-            response.headers_mut().insert(ENCRYPTION_HEADER, algorithm);
-        }
-        // s3s drops the status of a HeadObject response.
-        if response.status() == StatusCode::OK && response.headers().contains_key("content-range") {
-            *response.status_mut() = StatusCode::PARTIAL_CONTENT;
-        }
-        response
+        let (service, owned_state) = (self.s3_service.clone(), state.clone());
+        let operation = Box::pin(async move { run_operation(&service, parts, &owned_state).await });
+        run_with_keep_alive(operation, || is_sealed_listing(&self.client, state)).await
     }
+}
+
+async fn run_operation(
+    service: &S3Service,
+    mut parts: Parts,
+    state: &Arc<RequestState>,
+) -> HttpResponse {
+    if let Some(form) = &state.head.form {
+        form.convert_request(&mut parts, &state.head.headers);
+    }
+    if let Err(error) = remove_withheld_fields(&mut parts) {
+        return create_error_response(error);
+    }
+    encode_literal_metadata(&mut parts.headers);
+    encode_copy_source_spaces(&mut parts.headers);
+    parts.extensions.insert(state.clone());
+    let body = s3s::Body::http_body(RequestBody(state.clone()));
+    let result = service.call(Request::from_parts(parts, body)).await;
+    let mut response = result.unwrap_or_else(|_| create_error_response(s3_error!(InternalError)));
+    if let Some(form) = &state.head.form
+        && response.status().is_success()
+    {
+        form.convert_response(&mut response);
+    }
+    escape_control_characters(response.body_mut());
+    if state.head.query.contains_key("attributes") {
+        unquote_etag(response.body_mut());
+    }
+    if state.head.query.contains_key("versions") {
+        rename_delete_markers(response.body_mut());
+    }
+    let version_id = get_header_text(response.headers(), "x-amz-version-id").or(state
+        .head
+        .query
+        .get("versionId")
+        .map(String::as_str));
+    if let Some(name) = version_id.and_then(|id| id.parse::<VersionName>().ok()) {
+        state.update_record(|record| record.version_id = Some(name.to_string()));
+    }
+    if !state.record.lock().unauthentic_keys.is_empty() {
+        clear_empty_etags(response.body_mut());
+    }
+    let is_encrypted = |name: &str| ENCRYPTED_OPERATIONS.contains(&name);
+    if response.status().is_success()
+        && state
+            .record
+            .lock()
+            .operation
+            .as_deref()
+            .is_some_and(is_encrypted)
+    {
+        let algorithm = HeaderValue::from_static("AES256");
+        response.headers_mut().insert(ENCRYPTION_HEADER, algorithm);
+    }
+    // s3s drops the status of a HeadObject response.
+    if response.status() == StatusCode::OK && response.headers().contains_key("content-range") {
+        *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+    }
+    response
 }
 
 /// Adds the fields that every response has, and copies the outcome to the audit record.

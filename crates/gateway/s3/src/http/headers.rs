@@ -47,7 +47,7 @@ pub(crate) fn is_header_parameter(name: &str) -> bool {
     let has_amz_prefix = prefix.is_some_and(|prefix| prefix.eq_ignore_ascii_case("x-amz-"));
     HEADER_PARAMETERS
         .iter()
-        .any(|it| it.eq_ignore_ascii_case(name))
+        .any(|parameter| parameter.eq_ignore_ascii_case(name))
         || (has_amz_prefix && !is_signature_parameter(name))
 }
 
@@ -101,7 +101,7 @@ pub(super) fn copy_header_parameters(
             && !matches!(name.as_str(), "content-md5" | "content-type")
             && HEADER_PARAMETERS
                 .iter()
-                .any(|it| it.eq_ignore_ascii_case(name))
+                .any(|parameter| parameter.eq_ignore_ascii_case(name))
         {
             continue;
         }
@@ -190,7 +190,10 @@ pub(super) fn check_content_type(method: &Method, query: &Query, headers: &Heade
 /// the words that are not encoded, and panics on the word `=?=`.
 fn check_encoded_words(name: &HeaderName, value: &HeaderValue) -> S3Result {
     let text = str::from_utf8(value.as_bytes()).unwrap_or_default().trim();
-    let is_encoded = |word: &str| (word.strip_prefix("=?")).is_some_and(|it| it.ends_with("?="));
+    let is_encoded = |word: &str| {
+        word.strip_prefix("=?")
+            .is_some_and(|fields| fields.ends_with("?="))
+    };
     if text.starts_with("=?") && text.ends_with("?=") && !text.split_whitespace().all(is_encoded) {
         return Err(s3_error!(
             InvalidArgument,

@@ -2,6 +2,7 @@
 
 mod arrival;
 mod chunk_decoder;
+mod client_socket;
 mod client_timer;
 mod connection;
 mod connection_limit;
@@ -12,6 +13,7 @@ mod handler;
 mod headers;
 mod host;
 mod interim_response;
+mod keep_alive;
 mod rate_guard;
 mod refusal_pacer;
 mod request_state;

@@ -1,6 +1,7 @@
 //! A lower bound on the rate at which a client sends or receives.
 
 use super::arrival::{ArrivalClock, SocketRead};
+use super::client_socket::ClientSocket;
 use super::driver_handoff::DriverHandoff;
 use super::wait_sampler::WaitSampler;
 use crate::LimitsConfig;
@@ -15,7 +16,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep};
 
 /// The default receive buffer fills within a short stall even at 1 Mbit/s, and the upload then
@@ -90,7 +90,9 @@ impl RateGuard {
         self.report_conclusion(conclusion);
         loop {
             let step = self.budget.min(MAX_WAIT_STEP);
-            let timer = (self.timer).get_or_insert_with(|| Box::pin(tokio::time::sleep(step)));
+            let timer = self
+                .timer
+                .get_or_insert_with(|| Box::pin(tokio::time::sleep(step)));
             if self.waiting_since.is_none() {
                 let now = *self.waiting_since.insert(Instant::now());
                 timer.as_mut().reset(now + step);
@@ -140,7 +142,7 @@ impl RateGuard {
 
 /// A socket whose writes fail when the client reads too slowly, and whose reads are timed.
 pub(super) struct GuardedSocket<'a> {
-    pub socket: &'a mut TcpStream,
+    pub socket: &'a mut ClientSocket,
     pub guard: RateGuard,
     pub arrival: &'a Mutex<ArrivalClock>,
     pub is_write_blocked: &'a AtomicBool,

@@ -30,9 +30,11 @@ fn is_withheld_parameter(pair: &str) -> bool {
 
 /// Whether `word` is an RFC 2047 encoded word whose bytes are UTF-8.
 fn is_utf8_word(word: &str) -> bool {
-    let fields = word.strip_prefix("=?").and_then(|it| it.strip_suffix("?="));
+    let fields = word
+        .strip_prefix("=?")
+        .and_then(|fields| fields.strip_suffix("?="));
     let charset = fields
-        .and_then(|it| it.split('?').next())
+        .and_then(|fields| fields.split('?').next())
         .unwrap_or_default();
     ["UTF-8", "UTF8", "US-ASCII"]
         .iter()

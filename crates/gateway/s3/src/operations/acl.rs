@@ -55,8 +55,12 @@ pub(super) async fn get_object_acl(
 }
 
 fn check_acl(policy: Option<AccessControlPolicy>) -> S3Result {
-    let summarize_grant =
-        |grant: Grant| (grant.grantee.map(|it| (it.type_, it.id)), grant.permission);
+    let summarize_grant = |grant: Grant| {
+        (
+            grant.grantee.map(|grantee| (grantee.type_, grantee.id)),
+            grant.permission,
+        )
+    };
     if let Some(policy) = policy {
         let grants = policy.grants.into_iter().flatten().map(summarize_grant);
         if !grants.eq([summarize_grant(create_owner_grant())]) {

@@ -34,7 +34,8 @@ const MAX_STORED_HEADERS_SIZE: usize = 4096;
 
 /// Returns a key for a response that only repeats it, unless XML 1.0 cannot represent it.
 pub(super) fn filter_xml_key(key: String) -> Option<String> {
-    let is_allowed = |it| matches!(it, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..);
+    let is_allowed =
+        |character| matches!(character, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..);
     key.chars().all(is_allowed).then_some(key)
 }
 

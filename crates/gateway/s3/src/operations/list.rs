@@ -58,9 +58,12 @@ impl NameEncoder {
     }
 
     pub(super) fn encode_name(self, name: impl Into<Option<String>>) -> Option<String> {
-        name.into().map(|name| match self.is_url {
-            true => utf8_percent_encode(&name, ESCAPED_PATH_BYTES).to_string(),
-            false => name,
+        name.into().map(|name| {
+            if self.is_url {
+                utf8_percent_encode(&name, ESCAPED_PATH_BYTES).to_string()
+            } else {
+                name
+            }
         })
     }
 
@@ -159,7 +162,9 @@ pub(super) async fn list_objects(
         .into_s3()?;
     report_unauthentic_keys(
         &request.extensions,
-        page.entries.iter().map(|it| (&it.key, it.is_authentic)),
+        page.entries
+            .iter()
+            .map(|entry| (&entry.key, entry.is_authentic)),
     )?;
     let next_marker = get_next_marker(&page, |object| &object.key);
     Ok(S3Response::new(ListObjectsOutput {
@@ -203,7 +208,9 @@ pub(super) async fn list_objects_v2(
         .into_s3()?;
     report_unauthentic_keys(
         &request.extensions,
-        page.entries.iter().map(|it| (&it.key, it.is_authentic)),
+        page.entries
+            .iter()
+            .map(|entry| (&entry.key, entry.is_authentic)),
     )?;
     let next_marker = get_next_marker(&page, |object| &object.key);
     let owner = create_owner().filter(|_| input.fetch_owner == Some(true));
@@ -247,7 +254,9 @@ pub(super) async fn list_multipart_uploads(
     let page = page.await.into_s3()?;
     report_unauthentic_keys(
         &request.extensions,
-        page.entries.iter().map(|it| (&it.key, it.is_authentic)),
+        page.entries
+            .iter()
+            .map(|entry| (&entry.key, entry.is_authentic)),
     )?;
     let next_marker = get_next_marker(&page, |upload| &upload.key);
     let last_upload = page

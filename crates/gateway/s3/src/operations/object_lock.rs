@@ -76,7 +76,7 @@ fn parse_lock<'a>(get_value: impl Fn(&str) -> Option<&'a str>) -> S3Result<Optio
     let retention = match (get_value(MODE_HEADER), get_value(DATE_HEADER)) {
         (None, None) => None,
         (mode, date) => {
-            let date = date.and_then(|it| Timestamp::parse(TimestampFormat::DateTime, it).ok());
+            let date = date.and_then(|text| Timestamp::parse(TimestampFormat::DateTime, text).ok());
             let (mode, date) = mode.and_then(parse_mode).zip(date).ok_or_else(|| {
                 s3_error!(
                     InvalidArgument,
@@ -132,7 +132,7 @@ pub(super) fn format_lock(lock: VersionLock) -> Vec<(&'static str, String)> {
     }
     headers.extend(
         lock.legal_hold
-            .map(|it| (LEGAL_HOLD_HEADER, format_legal_hold(it).to_owned())),
+            .map(|hold| (LEGAL_HOLD_HEADER, format_legal_hold(hold).to_owned())),
     );
     headers
 }

@@ -120,7 +120,8 @@ impl Content {
     ) -> S3Result<ObjectAttributes> {
         let is_pooled = self.size >= MIN_POOLED_MD5_SIZE;
         let mut pooled_md5 = is_pooled.then(|| operations.md5_pool.open_stream());
-        let mut inline_md5 = Md5State::new();
+        // These wait for the last byte, so that their hashing overlaps the ticket's round trip.
+        let (mut inline_md5, mut unhashed_stripes) = (Md5State::new(), Vec::new());
         let (declared_size, mut received_size) = (self.size, 0);
         let mut has_ended = false;
         while !has_ended && let Some(chunk) = self.chunks.try_next().await? {
@@ -141,12 +142,16 @@ impl Content {
             self.verifier.add_bytes(&chunk);
             let hash_stripe = |stripe: &Bytes| match &mut pooled_md5 {
                 Some(stream) => stream.add_chunk(stripe.clone()),
-                None => inline_md5.update(stripe),
+                None => unhashed_stripes.push(stripe.clone()),
             };
             let shared_size = writer.add_chunk(&chunk, hash_stripe).await.into_s3()?;
             drop(chunk);
             if let Some(stream) = &pooled_md5 {
                 stream.limit_backlog(shared_size).await;
+            } else if has_ended || received_size > shared_size as u64 {
+                unhashed_stripes
+                    .drain(..)
+                    .for_each(|stripe| inline_md5.update(&stripe));
             }
         }
         if received_size != declared_size {

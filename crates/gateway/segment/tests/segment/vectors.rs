@@ -1,5 +1,5 @@
 //! Known answers for format version 1, computed by a separate Python implementation of
-//! `docs/format.md`. A change that fails here makes stored data unreadable.
+//! `docs/reference/format.md`. A change that fails here makes stored data unreadable.
 
 use crate::fixture::*;
 use coravel_segment::*;

@@ -75,7 +75,7 @@ impl BufferedFile {
 
     #[allow(unsafe_code)]
     fn count_pages_with_mincore(&self, pages: &Range<u64>) -> io::Result<u64> {
-        let mapping = (self.mincore_mapping).get_or_init(|| {
+        let mapping = self.mincore_mapping.get_or_init(|| {
             let result = MmapOptions::new()
                 .len(MAPPING_SIZE as usize)
                 .map_raw_read_only(&self.file);
@@ -86,7 +86,9 @@ impl BufferedFile {
             .filter(|_| pages.end <= MAPPING_SIZE / *PAGE_SIZE);
         let mapping = mapping.ok_or(io::ErrorKind::Unsupported)?;
         let mut states = vec![0_u8; (pages.end - pages.start) as usize];
-        let address = (mapping.as_mut_ptr()).wrapping_add((pages.start * *PAGE_SIZE) as usize);
+        let address = mapping
+            .as_mut_ptr()
+            .wrapping_add((pages.start * *PAGE_SIZE) as usize);
         let size = states.len() * *PAGE_SIZE as usize;
         // SAFETY: the range is within the mapping, and `states` has one byte for each of its pages.
         match unsafe { libc::mincore(address.cast(), size, states.as_mut_ptr()) } {

@@ -4,7 +4,7 @@
 //! steps costs two wakeups, and a busy disk one per job.
 
 use crate::backend::{Dispatcher, Job, Request};
-use crate::scheduler::{Scheduler, SchedulerStatus, Ticket};
+use crate::scheduler::{DispatchedRequest, Scheduler, SchedulerStatus};
 use coravel_runtime::CpuClass;
 use coravel_types::WorkClass;
 use parking_lot::{Mutex, MutexGuard};
@@ -31,7 +31,7 @@ struct PoolState {
 /// and always has one that is not running a job. The scheduler's limits bound their number.
 #[derive(Default)]
 struct ThreadGroup {
-    ready_jobs: VecDeque<(Ticket, Job)>,
+    ready_jobs: VecDeque<(DispatchedRequest, Job)>,
     /// The last one has the warmest cache.
     parked_threads: Vec<Thread>,
     /// Threads that are not running a job, parked or not.
@@ -156,7 +156,7 @@ fn wait_for_job(
     state: &mut MutexGuard<PoolState>,
     cpu_class: CpuClass,
     woken_threads: &mut Vec<Thread>,
-) -> Option<(Ticket, Job)> {
+) -> Option<(DispatchedRequest, Job)> {
     let idle_since = Instant::now();
     loop {
         // After the pool is closed, the remaining jobs of other groups may still release some.

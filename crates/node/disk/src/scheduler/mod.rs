@@ -43,7 +43,7 @@ pub(crate) fn get_max_request_size(class: WorkClass) -> u64 {
 }
 
 /// A request that has left the queue. It must be passed to `complete_request`.
-pub(crate) struct Ticket {
+pub(crate) struct DispatchedRequest {
     pub class: WorkClass,
     /// The request must not reach the device earlier.
     pub start_time: Option<Instant>,
@@ -148,7 +148,7 @@ impl Scheduler {
 
     /// Returns the next job that may run one step. Call it after every other method until it
     /// returns `None`.
-    pub fn pop_job(&mut self, now: Instant) -> Option<(Ticket, Job)> {
+    pub fn pop_job(&mut self, now: Instant) -> Option<(DispatchedRequest, Job)> {
         // On a saturated disk, each cancelled read would use one turn of its class's share.
         for queue in &mut self.queues {
             while queue.jobs.front().is_some_and(Job::is_cancelled_read) {
@@ -194,7 +194,7 @@ impl Scheduler {
         if !matches!(job.request, Request::Read(_)) {
             self.change_start_times.push(now);
         }
-        let ticket = Ticket {
+        let ticket = DispatchedRequest {
             class,
             start_time,
             request: job.request,
@@ -208,7 +208,7 @@ impl Scheduler {
     /// more steps; it stays first in its class, so that one transfer ends before the next starts.
     pub fn complete_request(
         &mut self,
-        ticket: Ticket,
+        ticket: DispatchedRequest,
         device_time: Duration,
         remainder: Option<Job>,
         now: Instant,

@@ -27,7 +27,7 @@ fn create_transfer() -> Job {
 struct Model {
     scheduler: Scheduler,
     now: Instant,
-    running: VecDeque<(Ticket, Instant)>,
+    running: VecDeque<(DispatchedRequest, Instant)>,
 }
 
 impl Model {
@@ -99,8 +99,13 @@ fn every_class_keeps_its_share_while_reads_saturate_the_device() {
         .into_iter()
         .for_each(|class| model.push_transfers(class, 2000));
     let served = model.serve_slow_requests(2000);
-    let percentages =
-        WorkClass::ALL.map(|class| served.iter().filter(|it| **it == class).count() / 20);
+    let percentages = WorkClass::ALL.map(|class| {
+        served
+            .iter()
+            .filter(|served_class| **served_class == class)
+            .count()
+            / 20
+    });
     assert!(
         matches!(percentages, [72..=80, 17..=20, 2..=3, 2..=3]),
         "{percentages:?}"
@@ -258,11 +263,15 @@ fn stall_is_time_without_completions_or_the_age_of_a_running_flush() {
     model.now += minute;
     assert_eq!(get_stall_duration(&model), minute);
 
-    (model.scheduler).push_job(WorkClass::Read, create_job(Request::Flush));
+    model
+        .scheduler
+        .push_job(WorkClass::Read, create_job(Request::Flush));
     let (flush, _) = model.scheduler.pop_job(model.now).unwrap();
     model.serve_request(|time| time + minute);
     assert_eq!(get_stall_duration(&model), minute);
-    (model.scheduler).complete_request(flush, minute, None, model.now);
+    model
+        .scheduler
+        .complete_request(flush, minute, None, model.now);
     assert_eq!(get_stall_duration(&model), Duration::ZERO);
 }
 

@@ -1,7 +1,7 @@
 //! The time that a simulated device takes, and its counters.
 
 use crate::backend::{Dispatcher, Job, Request};
-use crate::scheduler::{Scheduler, SchedulerStatus, Ticket};
+use crate::scheduler::{DispatchedRequest, Scheduler, SchedulerStatus};
 use coravel_runtime::simulator::{BoxFuture, get_simulator};
 use coravel_types::WorkClass;
 use parking_lot::Mutex;
@@ -170,7 +170,7 @@ impl SimulatedDispatcher {
         }
     }
 
-    async fn run_step(self: Arc<Self>, ticket: Ticket, job: Job) {
+    async fn run_step(self: Arc<Self>, ticket: DispatchedRequest, job: Job) {
         if let Some(start_time) = ticket.start_time {
             create_sleep(start_time.into()).await;
         }

@@ -213,6 +213,10 @@ impl SimulatedDisk {
         self.device.set_timing(timing);
     }
 
+    pub fn get_timing(&self) -> Option<DeviceTiming> {
+        self.device.get_timing()
+    }
+
     pub fn get_counters(&self) -> DeviceCounters {
         let classes = WorkClass::ALL.into_iter();
         classes.map(|class| self.get_class_counters(class)).sum()

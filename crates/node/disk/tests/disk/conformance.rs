@@ -47,9 +47,8 @@ async fn cache_returns_loaded_bytes_and_follows_later_changes(disk: Disk) {
         1024 * BLOCK_SIZE,
     );
     for value in [1, 2] {
-        (file
-            .write_blocks(CLASS, 0, create_blocks(value, 1024))
-            .await)
+        file.write_blocks(CLASS, 0, create_blocks(value, 1024))
+            .await
             .unwrap();
         let is_current = |bytes: Buffer| bytes.iter().all(|&byte| byte == value);
         assert!(
@@ -74,16 +73,17 @@ async fn real_cache_holds_only_the_loaded_range() {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let disk = Disk::open(directory.path()).unwrap();
     let file = disk.create_file(CLASS, "file").await.unwrap();
-    (file.write_blocks(CLASS, 0, create_blocks(1, 2048)).await).unwrap();
+    file.write_blocks(CLASS, 0, create_blocks(1, 2048))
+        .await
+        .unwrap();
     let list_cached_blocks = || {
         let is_cached = |index: &u64| file.is_cached(index * BLOCK_SIZE..(index + 1) * BLOCK_SIZE);
         Vec::from_iter((0..2048).filter(is_cached))
     };
     file.read_range(CLASS, 0..8 << 20).await.unwrap();
     assert!(file.read_cached(CLASS, 0..1 << 20).is_none());
-    (file
-        .load_into_cache(300 * BLOCK_SIZE..1400 * BLOCK_SIZE)
-        .await)
+    file.load_into_cache(300 * BLOCK_SIZE..1400 * BLOCK_SIZE)
+        .await
         .unwrap();
     assert_eq!(list_cached_blocks(), Vec::from_iter(300..1400));
     file.evict_from_cache(CLASS, 0..8 << 20).await.unwrap();

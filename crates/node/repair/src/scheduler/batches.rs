@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio::time::Instant;
 
-pub(super) struct Batch {
+pub(super) struct RepairBatch {
     pub group: GroupId,
     /// Whether this is the one batch of its class that demoted segments get in any case.
     pub is_reserved: bool,
@@ -44,7 +44,7 @@ pub(super) struct ClassUsage {
 
 #[derive(Default)]
 pub(super) struct BatchTable {
-    batches: BTreeMap<BatchId, Batch>,
+    batches: BTreeMap<BatchId, RepairBatch>,
     last_id: BatchId,
     usages: [ClassUsage; WorkClass::ALL.len()],
     omission_counts: [u32; SLOT_COUNT],
@@ -53,7 +53,7 @@ pub(super) struct BatchTable {
 }
 
 impl BatchTable {
-    pub fn add_batch(&mut self, batch: Batch) -> BatchId {
+    pub fn add_batch(&mut self, batch: RepairBatch) -> BatchId {
         let usage = &mut self.usages[batch.class as usize];
         usage.batch_count += 1;
         usage.reserved_count += usize::from(batch.is_reserved);
@@ -67,7 +67,7 @@ impl BatchTable {
         self.last_id
     }
 
-    pub fn remove_batch(&mut self, id: BatchId) -> Option<Batch> {
+    pub fn remove_batch(&mut self, id: BatchId) -> Option<RepairBatch> {
         let batch = self.batches.remove(&id)?;
         let usage = &mut self.usages[batch.class as usize];
         usage.batch_count -= 1;
@@ -87,11 +87,11 @@ impl BatchTable {
         self.group_counts.get(&group).copied().unwrap_or(0)
     }
 
-    pub fn get_batch(&self, id: BatchId) -> Option<&Batch> {
+    pub fn get_batch(&self, id: BatchId) -> Option<&RepairBatch> {
         self.batches.get(&id)
     }
 
-    pub fn get_batch_mut(&mut self, id: BatchId) -> Option<&mut Batch> {
+    pub fn get_batch_mut(&mut self, id: BatchId) -> Option<&mut RepairBatch> {
         self.batches.get_mut(&id)
     }
 
@@ -99,11 +99,13 @@ impl BatchTable {
     pub fn has_unlimited_first_attempt(&self) -> bool {
         self.batches
             .values()
-            .any(|it| !it.is_retry && !it.is_rate_limited)
+            .any(|batch| !batch.is_retry && !batch.is_rate_limited)
     }
 
     pub fn are_all_batches_throttled(&self) -> bool {
-        (self.batches.values()).all(|it| it.is_rate_limited && it.is_throttled)
+        self.batches
+            .values()
+            .all(|batch| batch.is_rate_limited && batch.is_throttled)
     }
 
     pub fn get_usage(&self, class: WorkClass) -> ClassUsage {

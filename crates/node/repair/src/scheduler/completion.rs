@@ -113,9 +113,10 @@ impl Scheduler {
                 .unwrap_or_default();
             let retried_count = segments.len();
             for segment in segments {
-                match is_attempt {
-                    true => self.retry_segment(segment, now),
-                    false => self.make_ready(segment, now),
+                if is_attempt {
+                    self.retry_segment(segment, now)
+                } else {
+                    self.make_ready(segment, now)
                 }
             }
             self.actions.push_back(RepairAction::AbortBatch {
@@ -152,7 +153,10 @@ impl Scheduler {
         rng: &mut SmallRng,
         now: Instant,
     ) -> Option<NodeId> {
-        let batch = self.batches.get_batch(id).filter(|it| it.measures_speed)?;
+        let batch = self
+            .batches
+            .get_batch(id)
+            .filter(|batch| batch.measures_speed)?;
         let (source, elapsed) = (batch.source?, now - batch.started_at);
         let first = self.queue.get_segment(*batch.segments.first()?)?;
         let (segment, history) = (&first.segment, &first.history);
@@ -164,9 +168,14 @@ impl Scheduler {
         let choice = sources.select_source(segment, history, self.build_preferences(now), rng)?;
         let slow_node = choice
             .slow_node
-            .filter(|it| source.list_nodes().contains(it))?;
+            .filter(|node| source.list_nodes().contains(node))?;
         let received_bytes = batch.last_sample.1;
-        let speed = received_bytes as f64 / elapsed.as_secs_f64();
+        let mut speed = received_bytes as f64 / elapsed.as_secs_f64();
+        // A hard disk serves one batch after another, so a batch waits and then arrives at once.
+        // Its own speed so far shows nothing, and a restart discards the other helpers' reads.
+        if self.is_disk_slow {
+            speed = speed.max(sources.estimate_speed(source).unwrap_or(0.0));
+        }
         let remaining_seconds = batch.size.saturating_sub(received_bytes) as f64 / speed;
         let restart_seconds = batch.size as f64 / sources.estimate_speed(choice.source)?;
         (remaining_seconds > RESTART_GAIN * restart_seconds).then_some(slow_node)
@@ -177,7 +186,7 @@ impl Scheduler {
         let batch = self
             .batches
             .get_batch(id)
-            .filter(|it| it.source.is_some())?;
+            .filter(|batch| batch.source.is_some())?;
         let first = self.queue.get_segment(*batch.segments.first()?)?;
         let queue = self.select_queue(first, &self.list_group_sources(batch.group, now));
         Some(
@@ -233,7 +242,7 @@ impl Scheduler {
         let first = batch
             .segments
             .first()
-            .and_then(|&it| self.queue.get_segment(it));
+            .and_then(|&id| self.queue.get_segment(id));
         let busy_count = first.map_or(0, |entry| entry.history.busy_count);
         let group = batch.group;
         if failure.is_none() && batch.max_idle_duration < self.config.stall_timeout / 3 {
@@ -287,7 +296,7 @@ impl Scheduler {
             Slot::ALL
                 .into_iter()
                 .flat_map(list_sources)
-                .any(|it| it == node)
+                .any(|source| source == node)
         };
         let segments: Vec<_> = self
             .stalled_groups
@@ -337,8 +346,9 @@ impl Scheduler {
                 } else {
                     // Only the last helper of a chain needs a link to the target.
                     let map = &self.cluster.map;
-                    self.slot_order
-                        .sort_by_key(|&slot| map.list_sources(group, slot).all(|it| it != node));
+                    self.slot_order.sort_by_key(|&slot| {
+                        map.list_sources(group, slot).all(|source| source != node)
+                    });
                 }
             }
             HelperFault::Busy => drop(self.busy_nodes.insert(node, now + BUSY_AVOIDANCE)),
@@ -393,8 +403,10 @@ impl Scheduler {
     }
 
     pub(super) fn park_unrecoverable_segment(&mut self, id: SegmentId, now: Instant) {
-        let has_source_failure =
-            (self.queue.get_segment(id)).is_some_and(|entry| entry.history.has_source_failure());
+        let has_source_failure = self
+            .queue
+            .get_segment(id)
+            .is_some_and(|entry| entry.history.has_source_failure());
         self.park_segment(id, RepairOutcome::Unrecoverable { has_source_failure }, now);
     }
 
@@ -415,8 +427,9 @@ impl Scheduler {
             entry.failed_slots = Some(reachable_slots);
         }
         if matches!(outcome, RepairOutcome::Unrecoverable { .. }) {
-            (self.unrecoverable_groups.entry(id.group))
-                .and_modify(|nodes| nodes.retain(|it| usable_nodes.contains(it)))
+            self.unrecoverable_groups
+                .entry(id.group)
+                .and_modify(|nodes| nodes.retain(|node| usable_nodes.contains(node)))
                 .or_insert(usable_nodes);
         }
         let earliest = now + MIN_PARKING_DELAY;

@@ -1,6 +1,6 @@
 //! Forms the next batch from the ready segments.
 
-use super::batches::Batch;
+use super::batches::RepairBatch;
 use super::queue::{Demotion, QueuedSegment, ReadyQueue, SegmentState};
 use super::{BatchPlan, RepairAction, RepairMethod, Scheduler};
 use coravel_chain::{MAX_BATCH_ITEM_COUNT, MAX_BATCH_SIZE, Source};
@@ -70,7 +70,7 @@ impl Scheduler {
         }
         let is_rate_limited = !is_urgent && self.config.max_bytes_per_second > 0;
         let segment_ids = segments.iter().map(|segment| segment.descriptor.id);
-        let id = self.batches.add_batch(Batch {
+        let id = self.batches.add_batch(RepairBatch {
             group,
             is_reserved,
             is_retry,
@@ -145,7 +145,10 @@ impl Scheduler {
     /// Returns the next group in the rotation of `queue` among those with the fewest batches.
     /// Otherwise a group with slow helpers would collect the batches, and set every group's rate.
     fn find_least_busy_group(&self, queue: ReadyQueue) -> Option<GroupId> {
-        let list_groups = || (self.queue).list_rotation(self.last_groups[queue.to_index()], queue);
+        let list_groups = || {
+            self.queue
+                .list_rotation(self.last_groups[queue.to_index()], queue)
+        };
         let count_batches = |group: &GroupId| self.batches.count_group_batches(*group);
         let idle_group = list_groups().find(|group| count_batches(group) == 0);
         idle_group.or_else(|| list_groups().min_by_key(count_batches))
@@ -218,9 +221,10 @@ impl Scheduler {
             }
             let sources = sources.list_stripe_sources(rng);
             return Some(BatchContents {
-                method: match needs_search {
-                    true => RepairMethod::StripeSearch(sources),
-                    false => RepairMethod::Stripes(sources),
+                method: if needs_search {
+                    RepairMethod::StripeSearch(sources)
+                } else {
+                    RepairMethod::Stripes(sources)
                 },
                 omitted_slot: None,
                 segments,

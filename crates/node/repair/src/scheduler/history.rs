@@ -66,7 +66,9 @@ impl AttemptHistory {
     }
 
     pub fn is_node_reported(&self, node: NodeId) -> bool {
-        self.reported_failures.iter().any(|(_, it)| *it == node)
+        self.reported_failures
+            .iter()
+            .any(|(_, failed_node)| *failed_node == node)
     }
 
     /// Returns whether the nodes of `source` have failed together, in any order.

@@ -117,7 +117,7 @@ impl Scheduler {
         &self.peers
     }
 
-    /// A target with a slow disk forms longer batches.
+    /// A target with a slow disk forms longer batches, and restarts them only by their helpers' speeds.
     pub fn set_disk_slow(&mut self, is_disk_slow: bool) {
         self.is_disk_slow = is_disk_slow;
     }
@@ -183,11 +183,15 @@ impl Scheduler {
     }
 
     pub fn poll_action(&mut self, now: Instant) -> Option<RepairAction> {
-        while let Some(&(_, batch)) = self.delayed_batches.first().filter(|it| it.0 <= now) {
+        while let Some(&(_, batch)) = self.delayed_batches.first().filter(|entry| entry.0 <= now) {
             self.delayed_batches.pop_first();
             self.retry_refused_batch(batch, now);
         }
-        while let Some((_, id)) = self.queue.get_first_waiting().filter(|it| it.0 <= now) {
+        while let Some((_, id)) = self
+            .queue
+            .get_first_waiting()
+            .filter(|entry| entry.0 <= now)
+        {
             self.make_ready(id, now);
         }
         self.apply_samples(now);
@@ -204,8 +208,8 @@ impl Scheduler {
 
     /// Returns when `poll_action` may have an action without any further event.
     pub fn get_next_wakeup(&self) -> Option<Instant> {
-        let batch_due_at = self.delayed_batches.first().map(|it| it.0);
-        let segment_due_at = self.queue.get_first_waiting().map(|it| it.0);
+        let batch_due_at = self.delayed_batches.first().map(|entry| entry.0);
+        let segment_due_at = self.queue.get_first_waiting().map(|entry| entry.0);
         batch_due_at.into_iter().chain(segment_due_at).min()
     }
 
@@ -267,7 +271,7 @@ impl Scheduler {
             measures_chains: omission_counts == [0; SLOT_COUNT]
                 && self
                     .active_since
-                    .is_some_and(|it| now >= it + CHAIN_MEASUREMENT_DELAY),
+                    .is_some_and(|start_time| now >= start_time + CHAIN_MEASUREMENT_DELAY),
         }
     }
 
@@ -320,7 +324,8 @@ impl Scheduler {
             if nodes.is_subset(&old_nodes) {
                 self.unrecoverable_groups.insert(group, old_nodes);
             } else {
-                (self.actions).push_back(RepairAction::ReportReturnedHelper(group));
+                self.actions
+                    .push_back(RepairAction::ReportReturnedHelper(group));
             }
         }
     }
@@ -332,14 +337,17 @@ impl Scheduler {
             Slot::ALL.into_iter().any(|slot| {
                 self.cluster.map.list_sources(group, slot).any(|node| {
                     !new_map.is_revoked(Identity::Node(node))
-                        && new_map.list_sources(group, slot).all(|it| it != node)
+                        && new_map
+                            .list_sources(group, slot)
+                            .all(|source| source != node)
                 })
             })
         };
         let groups = self
             .unrecoverable_groups
             .extract_if(.., has_released_source);
-        (self.actions).extend(groups.map(|(group, _)| RepairAction::ReportReturnedHelper(group)));
+        self.actions
+            .extend(groups.map(|(group, _)| RepairAction::ReportReturnedHelper(group)));
     }
 
     /// Reorders the ready segments, and lifts the rate limit of batches with an urgent segment.

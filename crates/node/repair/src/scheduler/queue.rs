@@ -32,7 +32,7 @@ impl ReadyQueue {
     pub const COUNT: usize = 6;
 
     pub fn to_index(self) -> usize {
-        2 * self.demotion.map_or(0, |it| it as usize + 1) + usize::from(self.is_urgent)
+        2 * self.demotion.map_or(0, |demotion| demotion as usize + 1) + usize::from(self.is_urgent)
     }
 }
 
@@ -157,7 +157,9 @@ impl SegmentQueue {
     ) -> impl Iterator<Item = GroupId> {
         let groups = &self.ready[queue.to_index()];
         let later_groups = groups.range((Excluded(previous), Unbounded));
-        (later_groups.chain(groups.range(..=previous))).map(|(group, _)| *group)
+        later_groups
+            .chain(groups.range(..=previous))
+            .map(|(group, _)| *group)
     }
 
     pub fn has_ready(&self, queue: ReadyQueue) -> bool {

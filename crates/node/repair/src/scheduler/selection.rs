@@ -133,11 +133,15 @@ impl<'a> GroupSources<'a> {
 
     /// Unlike `get_reachable_slots`, it omits a node whose first probe has not ended.
     pub fn list_usable_nodes(&self) -> BTreeSet<NodeId> {
-        self.list_live_candidates().map(|it| it.node).collect()
+        self.list_live_candidates()
+            .map(|candidate| candidate.node)
+            .collect()
     }
 
     fn list_live_candidates(&self) -> impl Iterator<Item = &Candidate> {
-        (self.candidates.iter()).filter(|it| it.rank != Rank::ReportedDown)
+        self.candidates
+            .iter()
+            .filter(|candidate| candidate.rank != Rank::ReportedDown)
     }
 
     /// Returns the index through which the acknowledgements of `slot` show nothing, because its only
@@ -145,8 +149,12 @@ impl<'a> GroupSources<'a> {
     fn get_refill_index(&self, slot: Slot) -> Option<CommitIndex> {
         let owner = self.cluster.map.get_owner(self.group, slot)?;
         let index = self.cluster.hints.refilling_nodes.get(&owner)?;
-        let mut others = self.list_live_candidates().filter(|it| it.node != owner);
-        others.all(|it| it.slot != slot).then_some(*index)
+        let mut others = self
+            .list_live_candidates()
+            .filter(|candidate| candidate.node != owner);
+        others
+            .all(|candidate| candidate.slot != slot)
+            .then_some(*index)
     }
 
     /// Returns whether the group's old segments may have only four reachable projections.
@@ -197,10 +205,10 @@ impl<'a> GroupSources<'a> {
             let mut candidates = self
                 .candidates
                 .iter()
-                .filter(|it| it.slot == slot && it.rank != Rank::ReportedDown)
+                .filter(|candidate| candidate.slot == slot && candidate.rank != Rank::ReportedDown)
                 .peekable();
             candidates.peek().is_some()
-                && candidates.all(|it| history.incomplete_nodes.contains(&it.node))
+                && candidates.all(|candidate| history.incomplete_nodes.contains(&candidate.node))
         };
         let slots = self.reachable_slots.iter();
         let count = slots
@@ -218,7 +226,7 @@ impl<'a> GroupSources<'a> {
         let usable = self
             .candidates
             .iter()
-            .filter(|it| !history.is_node_excluded(it.node));
+            .filter(|candidate| !history.is_node_excluded(candidate.node));
         usable.map(|&candidate| {
             let rank = if history.is_node_reported(candidate.node) {
                 Rank::ReportedFailed
@@ -247,7 +255,7 @@ impl<'a> GroupSources<'a> {
             .try_fold(Rank::Healthy, |rank, &node| {
                 let candidate = self
                     .rank_candidates(segment, history)
-                    .find(|it| it.node == node);
+                    .find(|candidate| candidate.node == node);
                 Some(rank.max(candidate?.rank))
             })
     }
@@ -268,10 +276,11 @@ impl<'a> GroupSources<'a> {
         preferences: Preferences,
         rng: &mut impl Rng,
     ) -> Option<SourceChoice> {
-        let copy = (self.rank_candidates(segment, history))
-            .filter(|it| it.slot == self.cluster.slot)
-            .filter(|it| !history.has_failed(Source::PreviousOwner(it.node)))
-            .min_by_key(|it| it.rank);
+        let copy = self
+            .rank_candidates(segment, history)
+            .filter(|candidate| candidate.slot == self.cluster.slot)
+            .filter(|candidate| !history.has_failed(Source::PreviousOwner(candidate.node)))
+            .min_by_key(|candidate| candidate.rank);
         let chain = self.select_chain(segment, history, preferences, rng);
         let Some(copy) = copy else {
             return chain;
@@ -312,12 +321,13 @@ impl<'a> GroupSources<'a> {
         }
         let slots = preferences.slot_order.into_iter();
         let slots = slots.filter(|&slot| slot != self.cluster.slot);
-        let helpers: Vec<Candidate> = (slots.clone())
+        let helpers: Vec<Candidate> = slots
+            .clone()
             .filter_map(|slot| {
                 let candidates = self.rank_candidates(segment, history);
                 candidates
-                    .filter(|it| it.slot == slot)
-                    .min_by_key(|it| it.rank)
+                    .filter(|candidate| candidate.slot == slot)
+                    .min_by_key(|candidate| candidate.rank)
             })
             .collect();
         let slow_helper = self
@@ -326,29 +336,31 @@ impl<'a> GroupSources<'a> {
                 helpers
                     .iter()
                     .copied()
-                    .find(|it| self.is_listed(it.node, preferences.slow_nodes))
+                    .find(|candidate| self.is_listed(candidate.node, preferences.slow_nodes))
             })
             .filter(|_| is_guided);
         let choices = slots.filter_map(|omitted_slot| {
-            let chosen = helpers.iter().filter(|it| it.slot != omitted_slot);
-            let nodes: Vec<NodeId> = chosen.clone().map(|it| it.node).collect();
+            let chosen = helpers
+                .iter()
+                .filter(|candidate| candidate.slot != omitted_slot);
+            let nodes: Vec<NodeId> = chosen.clone().map(|candidate| candidate.node).collect();
             Some(SourceChoice {
                 source: Source::Chain(nodes.try_into().ok()?),
-                rank: chosen.map(|it| it.rank).max()?,
+                rank: chosen.map(|candidate| candidate.rank).max()?,
                 omitted_slot: Some(omitted_slot),
                 slow_node: slow_helper
-                    .filter(|it| it.slot == omitted_slot)
-                    .map(|it| it.node),
+                    .filter(|candidate| candidate.slot == omitted_slot)
+                    .map(|candidate| candidate.node),
             })
         });
         let choices = choices.filter(|choice| !history.has_failed(choice.source));
         choices.min_by_key(|choice| {
             let mut nodes = choice.source.list_nodes().iter();
             let has_busy_node =
-                is_guided && nodes.any(|&it| self.is_listed(it, preferences.busy_nodes));
+                is_guided && nodes.any(|&node| self.is_listed(node, preferences.busy_nodes));
             let count = choice
                 .omitted_slot
-                .map(|it| preferences.omission_counts[it.to_index()]);
+                .map(|slot| preferences.omission_counts[slot.to_index()]);
             (
                 choice.rank,
                 choice.slow_node.is_none(),
@@ -369,7 +381,7 @@ impl<'a> GroupSources<'a> {
         let find_slowest = |get_speed: &dyn Fn(NodeId) -> Option<f64>| {
             let speeds = helpers
                 .iter()
-                .filter_map(|it| Some((get_speed(it.node)?, *it)));
+                .filter_map(|helper| Some((get_speed(helper.node)?, *helper)));
             let mut speeds: Vec<_> = speeds.collect();
             speeds.sort_by(|left, right| left.0.total_cmp(&right.0));
             let (&(lowest, helper), &(median, _)) = (speeds.first()?, &speeds[speeds.len() / 2]);
@@ -388,20 +400,29 @@ impl<'a> GroupSources<'a> {
     /// bytes is in time left out of the stripes that do not need it.
     pub fn list_stripe_sources(&self, rng: &mut impl Rng) -> Vec<Source> {
         let list_nodes = |slot| {
-            let candidates = self.candidates.iter().filter(move |it| it.slot == slot);
-            candidates.map(|it| it.node)
+            let candidates = self
+                .candidates
+                .iter()
+                .filter(move |candidate| candidate.slot == slot);
+            candidates.map(|candidate| candidate.node)
         };
         let mut chains: Vec<Vec<NodeId>> = vec![Vec::new()];
-        for slot in Slot::ALL.into_iter().filter(|&it| it != self.cluster.slot) {
+        for slot in Slot::ALL
+            .into_iter()
+            .filter(|&slot| slot != self.cluster.slot)
+        {
             let extend_chain = |chain: &Vec<NodeId>, node| [&chain[..], &[node]].concat();
-            let extended: Vec<_> = (chains.iter())
+            let extended: Vec<_> = chains
+                .iter()
                 .filter(|chain| chain.len() < HELPER_COUNT)
                 .flat_map(|chain| list_nodes(slot).map(|node| extend_chain(chain, node)))
                 .collect();
             chains.extend(extended);
         }
         chains.shuffle(rng);
-        let chains = (chains.into_iter()).filter_map(|it| it.try_into().ok().map(Source::Chain));
+        let chains = chains
+            .into_iter()
+            .filter_map(|nodes| nodes.try_into().ok().map(Source::Chain));
         let copies = list_nodes(self.cluster.slot).map(Source::PreviousOwner);
         copies.chain(chains).take(MAX_STRIPE_SOURCE_COUNT).collect()
     }

@@ -30,14 +30,20 @@ fn build_segment() -> SegmentDescriptor {
     let mut geometries = (1..).map(|count| Geometry::from_sizes(4096, count * 1024, 1).unwrap());
     SegmentDescriptor {
         id: SegmentId::from_bytes([0; _]),
-        geometry: (geometries.find(|it| it.get_stripe_count() == usize::from(STRIPE_COUNT)))
+        geometry: geometries
+            .find(|geometry| geometry.get_stripe_count() == usize::from(STRIPE_COUNT))
             .unwrap(),
         digest_root: Digest([0; _]),
     }
 }
 
 fn list_slots(source: Source) -> Vec<usize> {
-    Vec::from_iter(source.list_nodes().iter().map(|it| it.operator.0 as usize))
+    Vec::from_iter(
+        source
+            .list_nodes()
+            .iter()
+            .map(|node| node.operator.0 as usize),
+    )
 }
 
 impl<'a> MockIo<'a> {
@@ -53,9 +59,13 @@ impl<'a> MockIo<'a> {
 
     /// Each set of `slots` turns a wrong block into a different error.
     fn compute_block(&self, stripe: u16, slots: &[usize]) -> Option<Block> {
-        let is_wrong = slots.iter().any(|&it| (self.is_wrong)(stripe as u8, it));
+        let is_wrong = slots
+            .iter()
+            .any(|&slot| (self.is_wrong)(stripe as u8, slot));
         let error = slots.iter().map(|slot| u8::from(is_wrong) << slot).sum();
-        (self.empty_slot.is_none_or(|it| !slots.contains(&it))).then_some([stripe as u8, error])
+        self.empty_slot
+            .is_none_or(|slot| !slots.contains(&slot))
+            .then_some([stripe as u8, error])
     }
 
     fn run_search(&self) -> Result<bool, HelperFault> {
@@ -71,7 +81,9 @@ impl<'a> MockIo<'a> {
 
 fn list_chains() -> [Source; 5] {
     [1, 2, 3, 4, 5].map(|omitted| {
-        let operators = (1..6).filter(|&it| it != omitted).map(OperatorId);
+        let operators = (1..6)
+            .filter(|&operator| operator != omitted)
+            .map(OperatorId);
         let nodes = Vec::from_iter(operators.map(|operator| NodeId { operator, index: 0 }));
         Source::Chain(nodes.try_into().unwrap())
     })
@@ -91,7 +103,10 @@ impl StripeIo for MockIo<'_> {
     }
 
     fn list_source_slots(&self, source: Source) -> SlotSet {
-        list_slots(source).iter().map(|&it| Slot::ALL[it]).collect()
+        list_slots(source)
+            .iter()
+            .map(|&index| Slot::ALL[index])
+            .collect()
     }
 
     async fn fetch_blocks(
@@ -102,7 +117,9 @@ impl StripeIo for MockIo<'_> {
         let slots = list_slots(source);
         let fault = (self.get_fault)(self.request_count.get(), &slots);
         self.request_count.set(self.request_count.get() + 1);
-        let blocks = (stripes.iter().filter(|_| fault.is_none()))
+        let blocks = stripes
+            .iter()
+            .filter(|_| fault.is_none())
             .filter_map(|&stripe| Some((stripe, self.compute_block(stripe, &slots)?)));
         Ok(SourceReply {
             blocks: blocks.collect(),
@@ -121,7 +138,10 @@ impl StripeIo for MockIo<'_> {
 
     async fn commit_blocks(&self, mut blocks: Vec<Block>) -> Result<ItemOutcome, BatchError> {
         blocks.sort_unstable();
-        assert_eq!(blocks, Vec::from_iter((0..STRIPE_COUNT).map(|it| [it, 0])));
+        assert_eq!(
+            blocks,
+            Vec::from_iter((0..STRIPE_COUNT).map(|stripe| [stripe, 0]))
+        );
         Ok(ItemOutcome::Stored)
     }
 

@@ -1,6 +1,6 @@
 //! The postcard payload of release 0.1. These types are frozen, and use no live type.
 
-use crate::safety_record::SafetyFacts;
+use crate::safety_record::SafetyState;
 use coravel_protocol::query::IndexCursor;
 use coravel_transport::PermanentRevocations;
 use coravel_types as live;
@@ -62,18 +62,22 @@ enum Identity {
     Node { operator: u32, index: u32 },
 }
 
-pub fn decode_payload(bytes: &[u8]) -> postcard::Result<(super::NodeState, SafetyFacts)> {
+pub fn decode_payload(bytes: &[u8]) -> postcard::Result<(super::NodeState, SafetyState)> {
     let (state, facts) = match postcard::from_bytes(bytes)? {
         Payload::WithoutFacts(state) => (state, CatalogFacts::default()),
         Payload::WithFacts(state, facts) => (state, facts),
     };
-    let facts = SafetyFacts {
+    let facts = SafetyState {
         revocations: PermanentRevocations {
-            unsigned: (facts.revocations.into_iter().map(convert_revocation)).collect(),
+            unsigned: facts
+                .revocations
+                .into_iter()
+                .map(convert_revocation)
+                .collect(),
             ..PermanentRevocations::default()
         },
         rolled_back_incarnation: facts.rolled_back_incarnation.map(CatalogIncarnation),
-        ..SafetyFacts::default()
+        ..SafetyState::default()
     };
     Ok((convert_state(state), facts))
 }

@@ -3,29 +3,26 @@
 
 mod format1;
 
-use crate::context::NodeContext;
+use crate::pending_repair::PendingRepair;
 use crate::planner::Planner;
-use crate::reconciler::PendingRepair;
-use crate::safety_record::SafetyFacts;
+use crate::safety_record::SafetyState;
 use coravel_protocol::query::IndexCursor;
 use coravel_protocol::status::MAX_SEEN_INCARNATION_COUNT;
 use coravel_store::{LogPosition, ProjectionStore, StoreError};
 use coravel_types::tagged::{append_value, decode_value};
-use coravel_types::{CatalogIncarnation, ClusterMap, CommitIndex, GroupId};
+use coravel_types::{CatalogIncarnation, CommitIndex, GroupId};
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
 use std::time::{Duration, SystemTime};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
-/// Changes within this time of a checkpoint share the next one.
-const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 /// Spreads the overdue maintenance of nodes that start together.
 const MAX_OVERDUE_DELAY: Duration = Duration::from_mins(10);
 /// The first byte of the payload. In format 1 that byte is 0 or 1.
 const FORMAT_VERSION: u8 = 2;
+/// As `last_sweep_end`, records across a restart that deletions are pending.
+pub const DEFERRED_SWEEP_TIME: SystemTime = SystemTime::UNIX_EPOCH;
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct NodeState {
@@ -55,6 +52,9 @@ pub struct SweepProgress {
     pub last_whole_group: GroupId,
     #[n(1)]
     pub marks: BTreeMap<GroupId, SweepMark>,
+    /// The start of the last sweep that listed every record, and deleted every dead one.
+    #[n(2)]
+    pub last_full_sweep_start: Option<SystemTime>,
 }
 
 /// A position in a group's log. Every record before it has been live during this assignment.
@@ -122,9 +122,9 @@ fn encode_payload(state: &NodeState) -> Vec<u8> {
 }
 
 /// Only format 1 has safety facts.
-fn decode_payload(payload: &[u8]) -> Result<(NodeState, SafetyFacts), Box<dyn std::error::Error>> {
+fn decode_payload(payload: &[u8]) -> Result<(NodeState, SafetyState), Box<dyn std::error::Error>> {
     match payload {
-        [FORMAT_VERSION, body @ ..] => Ok((decode_value(body)?, SafetyFacts::default())),
+        [FORMAT_VERSION, body @ ..] => Ok((decode_value(body)?, SafetyState::default())),
         _ => Ok(format1::decode_payload(payload)?),
     }
 }
@@ -160,7 +160,8 @@ impl NodeState {
         group: GroupId,
         epoch: CommitIndex,
     ) -> CommitIndex {
-        (self.groups.get(&group))
+        self.groups
+            .get(&group)
             .filter(|record| (record.incarnation, record.epoch) == (incarnation, epoch))
             .map_or(CommitIndex(0), |record| record.watermark)
     }
@@ -182,12 +183,12 @@ pub struct Checkpointer {
 }
 
 impl Checkpointer {
-    /// Also returns the facts that must reach the safety record before the next checkpoint.
+    /// Also returns the safety state that must reach the safety record before the next checkpoint.
     pub async fn load_checkpoint(
         store: &ProjectionStore,
-    ) -> Result<(Self, SafetyFacts), StoreError> {
+    ) -> Result<(Self, SafetyState), StoreError> {
         let stored = store.read_checkpoint().await?.and_then(|checkpoint| {
-            let (mut state, facts) = decode_payload(&checkpoint.payload)
+            let (mut state, safety_state) = decode_payload(&checkpoint.payload)
                 .inspect_err(|error| tracing::warn!(%error, "ignoring the checkpoint"))
                 .ok()?;
             if checkpoint.is_copy {
@@ -197,9 +198,9 @@ impl Checkpointer {
                 // The copy of an extent that was being written may lack any of its blocks.
                 state.scrub_position = Some(ScrubPosition::default());
             }
-            Some((state, facts))
+            Some((state, safety_state))
         });
-        let (state, facts) = stored.unwrap_or_else(|| {
+        let (state, safety_state) = stored.unwrap_or_else(|| {
             let state = NodeState {
                 seen_indexes: Vec::new(),
                 groups: BTreeMap::new(),
@@ -208,26 +209,30 @@ impl Checkpointer {
                 scrub_position: None,
                 sweep_progress: None,
             };
-            (state, SafetyFacts::default())
+            (state, SafetyState::default())
         });
         let checkpointer = Self {
             written_state: state.clone().into(),
             state: state.into(),
             damaged_groups: Mutex::default(),
         };
-        Ok((checkpointer, facts))
+        Ok((checkpointer, safety_state))
     }
 
     /// Copies the planner's watermarks, which cover only durable projections, into the state.
-    pub fn record_watermarks(&self, context: &NodeContext) {
-        let planner = context.planner.lock();
+    pub fn record_watermarks(
+        &self,
+        planner: &Mutex<Planner<PendingRepair>>,
+        store: &ProjectionStore,
+    ) {
+        let planner = planner.lock();
         if planner.get_slot().is_some() {
             self.copy_watermarks(&planner);
             if planner.has_listed_all_groups() {
-                context.store.finish_copy_check();
+                store.finish_copy_check();
             }
         }
-        let mut damaged_groups = context.store.list_damaged_groups();
+        let mut damaged_groups = store.list_damaged_groups();
         damaged_groups.extend(self.damaged_groups.lock().iter());
         for group in damaged_groups {
             self.clear_watermark(group);
@@ -271,26 +276,30 @@ impl Checkpointer {
         }
     }
 
-    /// Writes the safety record and then the state, if they have changed.
-    pub async fn write_checkpoint(&self, context: &NodeContext) {
-        context.safety_record.write_changes().await;
+    /// Writes the state if it has changed. `has_pending_deletions` is called after the state has been
+    /// copied, so that it covers every deletion that the copy's watermarks have passed.
+    pub async fn write_state(
+        &self,
+        store: &ProjectionStore,
+        has_pending_deletions: impl FnOnce() -> bool,
+    ) {
         let mut written_state = self.written_state.lock().await;
         let mut state = self.state.lock().clone();
-        if !context.pending_deletions.lock().is_empty() {
-            state.last_sweep_end = crate::sweep::DEFERRED_SWEEP_TIME;
+        if has_pending_deletions() {
+            state.last_sweep_end = DEFERRED_SWEEP_TIME;
         }
         if state == *written_state {
             return;
         }
         let payload = encode_payload(&state);
-        let Err(error) = context.store.write_checkpoint(payload).await else {
+        let Err(error) = store.write_checkpoint(payload).await else {
             *written_state = state;
             return;
         };
         tracing::warn!(%error, "cannot write the checkpoint");
         // A watermark that is too high must not survive, also on a full disk.
         if written_state.exceeds_watermarks(&state) {
-            match context.store.delete_checkpoint().await {
+            match store.delete_checkpoint().await {
                 Ok(()) => written_state.groups.clear(),
                 Err(error) => tracing::error!(%error, "cannot delete the outdated checkpoint"),
             }
@@ -298,45 +307,13 @@ impl Checkpointer {
     }
 }
 
-/// Returns the record of a stored group that a lost checkpoint listed. If the catalog has never been
-/// restored, only the incarnation of `map` can have assigned it.
-/// Otherwise the record permits only a release by a move that follows the node's first map of it.
-pub fn infer_group_record(context: &NodeContext, map: &ClusterMap) -> Option<GroupRecord> {
-    let endpoint = context.view.get_endpoint();
-    let is_only_incarnation = endpoint.get_superseded_incarnations().is_empty();
-    let epoch = match is_only_incarnation {
-        true => CommitIndex(0),
-        false => {
-            let first = context.safety_record.get_first_map_version();
-            first
-                .filter(|it| it.incarnation == map.version.incarnation)?
-                .index
-        }
-    };
-    Some(GroupRecord {
-        incarnation: map.version.incarnation,
-        epoch,
-        watermark: CommitIndex(0),
-    })
-}
-
-/// Writes periodically, and at once when a watermark decreases or the owned groups change.
-pub async fn write_checkpoints(context: &NodeContext) -> Infallible {
-    loop {
-        let interval = CHECKPOINT_INTERVAL.mul_f32(rand::random_range(0.5..1.0));
-        drop(timeout(interval, context.wakeups.checkpoint.notified()).await);
-        context.checkpointer.record_watermarks(context);
-        context.checkpointer.write_checkpoint(context).await;
-        sleep(MIN_CHECKPOINT_INTERVAL).await;
-    }
-}
-
 /// Waits until about `interval` after `last_end`. A wrong clock adds at most `interval`.
 pub async fn wait_until_due(last_end: SystemTime, interval: Duration) {
     let remaining = interval.saturating_sub(last_end.elapsed().unwrap_or_default());
-    let delay = match remaining.is_zero() {
-        true => interval.min(MAX_OVERDUE_DELAY).mul_f64(rand::random()),
-        false => remaining.mul_f64(rand::random_range(0.5..1.0)),
+    let delay = if remaining.is_zero() {
+        interval.min(MAX_OVERDUE_DELAY).mul_f64(rand::random())
+    } else {
+        remaining.mul_f64(rand::random_range(0.5..1.0))
     };
     sleep(delay).await;
 }
@@ -363,13 +340,13 @@ mod tests {
             scrub_position: None,
             sweep_progress: None,
         };
-        let check_payload = |payload: &[u8], state: &NodeState, facts: &SafetyFacts| {
+        let check_payload = |payload: &[u8], state: &NodeState, facts: &SafetyState| {
             assert_eq!(
                 decode_payload(payload).unwrap(),
                 (state.clone(), facts.clone())
             );
         };
-        let mut facts = SafetyFacts::default();
+        let mut facts = SafetyState::default();
         let tagged = [2, 0x83, 0xa1, 2, 0x83, 3, 4, 5, 0x82, 6, 0, 0x82, 7, 0];
         check_payload(&tagged, &state, &facts);
         let mut extended_state = state.clone();

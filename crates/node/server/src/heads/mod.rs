@@ -109,7 +109,8 @@ impl HeadExchange<'_> {
             match request.action {
                 HeadAction::Report => {}
                 HeadAction::StorePromise(promise) => {
-                    (self.write_store(CpuClass::Read, |store| store.store_promise(promise))).await;
+                    self.write_store(CpuClass::Read, |store| store.store_promise(promise))
+                        .await;
                 }
                 HeadAction::StoreHead(head, update) => self.store_head(head, update).await,
                 HeadAction::SendPlacement => self.send_placement(&mut stream).await?,
@@ -140,7 +141,8 @@ impl HeadExchange<'_> {
             self.rewind_unsettled_watermarks(&value);
             // Every node of a machine hashes and writes the same megabytes, which no read awaits.
             let class = update.as_ref().map_or(CpuClass::Read, |_| CpuClass::Upload);
-            (self.write_store(class, |store| store.store_head(head, update))).await;
+            self.write_store(class, |store| store.store_head(head, update))
+                .await;
         }
         if self.store.lock().get_record().acknowledges_head(&value) {
             self.last_renewal = Instant::now();
@@ -183,8 +185,9 @@ impl HeadExchange<'_> {
             tracing::error!(%error, "cannot store the catalog's head, so this node renews no lease");
         }
         self.is_write_failing = result.is_err();
-        let problem =
-            (result.err()).map(|error| format!("cannot store the catalog's head: {error}"));
+        let problem = result
+            .err()
+            .map(|error| format!("cannot store the catalog's head: {error}"));
         self.readiness.set_problem(ProblemKind::HeadStore, problem);
     }
 

@@ -53,7 +53,9 @@ impl HeadStore {
         };
         let mut placement_files = PLACEMENT_NAMES.map(|name| PaddedFile::new(data_dir.join(name)));
         let current = stored.record.get_head().and_then(|head| {
-            (placement_files.iter().enumerate())
+            placement_files
+                .iter()
+                .enumerate()
                 .find_map(|(index, file)| Some((index, read_placement(file, head.placement)?)))
         });
         placement_files.swap(0, current.as_ref().map_or(0, |(index, _)| *index));
@@ -96,7 +98,12 @@ impl HeadStore {
 
     /// Ignores a head of another epoch than the stored one. The next write makes it durable.
     pub fn record_settled_head(&mut self, settled: Head) {
-        if (self.stored.record.get_head()).is_some_and(|head| head.epoch == settled.epoch) {
+        if self
+            .stored
+            .record
+            .get_head()
+            .is_some_and(|head| head.epoch == settled.epoch)
+        {
             self.stored.settled = Some(settled.position);
         }
     }

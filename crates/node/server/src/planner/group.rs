@@ -69,7 +69,8 @@ impl GroupState {
     /// Repairs run in commit order, so they would precede that gap, and could starve it.
     pub fn start_next_pass(&mut self, first_active: Option<IndexPosition>) {
         let end = *self.pass_end.get_or_insert(self.listed_through);
-        let first_due = [Schedule::Due, Schedule::RetryDue].map(|it| self.record.find_first(it));
+        let first_due =
+            [Schedule::Due, Schedule::RetryDue].map(|schedule| self.record.find_first(schedule));
         let mut unattempted = first_due.into_iter().flatten().chain(first_active);
         if unattempted.all(|position| position.index > end) {
             self.pass_end = None;

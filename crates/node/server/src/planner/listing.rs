@@ -1,7 +1,7 @@
 //! Plans the queries of the index, and applies their results to the records.
 
 use super::group::GroupState;
-use super::record::{GapState, Schedule};
+use super::record::{Backlog, GapState, Schedule};
 use super::{PendingRepair, Planner};
 use coravel_protocol::gaps::{CopyState, IndexPosition};
 use coravel_protocol::query::{
@@ -16,6 +16,10 @@ use std::ops::Bound::{Excluded, Unbounded};
 const CATCH_UP_DEPTH: u64 = coravel_chain::MAX_BATCH_ITEM_COUNT as u64;
 /// Applies to a group whose backlog is small or unknown.
 const MIN_CATCH_UP_DEPTH: u64 = 16;
+/// On a slow disk, a group of small segments gets up to this many entries to reach that size. Its
+/// batches are then full, and share one frame of the store's index (journal/hard-disks.md).
+const SLOW_DISK_DEPTH: u64 = 1024;
+const SLOW_DISK_LISTING_SIZE: u64 = 80 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ListingScope {
@@ -50,7 +54,7 @@ impl<Handle> Planner<Handle> {
             let find_gap = |schedule| {
                 let start = group.record.find_first(schedule)?.get_previous_index();
                 let is_listable = group.role.is_owner && start < group.listed_through;
-                is_listable.then_some((start, Some(group.record.get_size().count)))
+                is_listable.then_some((start, Some(group.record.get_size())))
             };
             let is_urgent = has_urgent_capacity && self.urgent_groups.contains(id);
             match scope {
@@ -59,7 +63,7 @@ impl<Handle> Planner<Handle> {
                 ListingScope::DueGaps | ListingScope::FailedGaps => None,
                 _ if !group.is_reconciled => Some((group.listed_through, None)),
                 _ if group.is_behind => {
-                    (!has_new_group).then_some((group.listed_through, Some(group.unlisted.count)))
+                    (!has_new_group).then_some((group.listed_through, Some(group.unlisted)))
                 }
                 _ => (scope == ListingScope::AllGroups && group.follows_index())
                     .then_some((group.listed_through, None)),
@@ -73,14 +77,14 @@ impl<Handle> Planner<Handle> {
         let later_groups = self.groups.range((Excluded(*last_group), Unbounded));
         let (mut cursors, mut free_count) = (Vec::new(), self.limits.page_size as u64);
         for (id, group) in later_groups.chain(self.groups.range(..=*last_group)) {
-            let Some((complete_through, backlog_count)) = find_start(id, group) else {
+            let Some((complete_through, backlog)) = find_start(id, group) else {
                 continue;
             };
             // The catalog divides a page equally between the groups that have entries.
-            match backlog_count {
+            match backlog {
                 Some(_) if free_count == 0 => continue,
-                Some(count) => {
-                    let depth = count.clamp(MIN_CATCH_UP_DEPTH, CATCH_UP_DEPTH);
+                Some(backlog) => {
+                    let depth = compute_depth(backlog, self.is_disk_slow);
                     (free_count, *last_group) = (free_count.saturating_sub(depth), *id);
                 }
                 None => {}
@@ -110,6 +114,11 @@ impl<Handle> Planner<Handle> {
         })
     }
 
+    /// A node with a slow disk lists more consecutive segments of each group.
+    pub fn set_disk_slow(&mut self, is_disk_slow: bool) {
+        self.is_disk_slow = is_disk_slow;
+    }
+
     /// Ends the listing in flight without a result.
     pub fn cancel_listing(&mut self) {
         self.concurrent_losses = None;
@@ -137,7 +146,9 @@ impl<Handle> Planner<Handle> {
             let page = pages.get(&id).copied();
             let group = &self.groups[&id];
             let extends_record = cursor.complete_through == group.listed_through;
-            let mut end = page.map_or(changes.position.index, |it| it.next_cursor.complete_through);
+            let mut end = page.map_or(changes.position.index, |page| {
+                page.next_cursor.complete_through
+            });
             if !extends_record {
                 end = end.min(group.listed_through);
             } else if !group.role.is_owner {
@@ -177,14 +188,19 @@ impl<Handle> Planner<Handle> {
             .get_window_limit(id)
             .saturating_sub(self.count_active());
         // Repairs start in index order.
-        if !group.role.is_owner || (!admits_retries && first_due.is_some_and(|it| it < start)) {
+        if !group.role.is_owner
+            || (!admits_retries && first_due.is_some_and(|position| position < start))
+        {
             free_count = 0;
         }
         let get_size =
             |segment: &LiveSegment| segment.descriptor.geometry.get_projection_size(slot);
-        let live = Vec::from_iter(
-            (segments.iter()).map(|it| (IndexPosition::from_segment(it), get_size(it) as u64)),
-        );
+        let live = Vec::from_iter(segments.iter().map(|segment| {
+            (
+                IndexPosition::from_segment(segment),
+                get_size(segment) as u64,
+            )
+        }));
         let (mut admitted, mut last_lost_at) = (Vec::new(), CommitIndex(0));
         let get_state = |index: usize, old_state: Option<GapState>| {
             let segment = segments[index];
@@ -225,7 +241,9 @@ impl<Handle> Planner<Handle> {
         for gap in old_gaps.into_iter().flatten() {
             if let Schedule::Pending(segment) = gap.state.schedule
                 && gap.start >= start
-                && live.binary_search_by_key(&gap.start, |it| it.0).is_err()
+                && live
+                    .binary_search_by_key(&gap.start, |entry| entry.0)
+                    .is_err()
             {
                 self.cancel_repair(segment);
             }
@@ -254,6 +272,17 @@ impl<Handle> Planner<Handle> {
     }
 }
 
+/// Returns the entries of a page that a group with `backlog` is to get.
+fn compute_depth(backlog: Backlog, is_disk_slow: bool) -> u64 {
+    let max_depth = if is_disk_slow {
+        let mean_size = backlog.bytes / backlog.count.max(1);
+        (SLOW_DISK_LISTING_SIZE / mean_size.max(1)).clamp(CATCH_UP_DEPTH, SLOW_DISK_DEPTH)
+    } else {
+        CATCH_UP_DEPTH
+    };
+    backlog.count.clamp(MIN_CATCH_UP_DEPTH, max_depth)
+}
+
 /// Returns the live segments of `page` through `end`, in the order of their positions.
 fn list_live_segments(page: Option<&GroupPage>, end: CommitIndex) -> Vec<LiveSegment> {
     let entries = page.into_iter().flat_map(|page| &page.entries);
@@ -264,4 +293,17 @@ fn list_live_segments(page: Option<&GroupPage>, end: CommitIndex) -> Vec<LiveSeg
     segments.sort_by_key(IndexPosition::from_segment);
     segments.dedup_by_key(|segment| IndexPosition::from_segment(segment));
     segments
+}
+
+#[test]
+fn slow_disk_lists_only_small_segments_more_deeply() {
+    let compute_depths = |count, size| {
+        let bytes = count * size;
+        [false, true].map(|is_disk_slow| compute_depth(Backlog { count, bytes }, is_disk_slow))
+    };
+    assert_eq!(compute_depths(400_000, 77_000), [256, 1024]);
+    assert_eq!(compute_depths(400_000, 160 << 10), [256, 512]);
+    assert_eq!(compute_depths(8000, 4 << 20), [256, 256]);
+    assert_eq!(compute_depths(300, 77_000), [256, 300]);
+    assert_eq!(compute_depths(0, 0), [16, 16]);
 }

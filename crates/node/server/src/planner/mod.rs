@@ -56,9 +56,9 @@ impl PlannerLimits {
     }
 }
 
-/// What the changes since the last `take_signals` ask of the caller.
+/// What the changes since the last `take_pending_actions` ask of the caller.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Signals {
+pub struct PendingActions {
     pub needs_listing: bool,
     pub needs_verdicts: bool,
     pub needs_report: bool,
@@ -98,7 +98,8 @@ pub struct Planner<Handle> {
     last_listed_groups: [GroupId; 3],
     last_checked_segment: Option<SegmentId>,
     verdict_round: u64,
-    signals: Signals,
+    is_disk_slow: bool,
+    signals: PendingActions,
 }
 
 impl<Handle> Planner<Handle> {
@@ -118,11 +119,12 @@ impl<Handle> Planner<Handle> {
             last_listed_groups: [GroupId(0); _],
             last_checked_segment: None,
             verdict_round: 0,
-            signals: Signals::default(),
+            is_disk_slow: false,
+            signals: PendingActions::default(),
         }
     }
 
-    pub fn take_signals(&mut self) -> Signals {
+    pub fn take_pending_actions(&mut self) -> PendingActions {
         std::mem::take(&mut self.signals)
     }
 
@@ -171,7 +173,9 @@ impl<Handle> Planner<Handle> {
 
     /// Lets `groups` exceed `active_count`. Other groups release that capacity.
     pub fn set_urgent_groups(&mut self, groups: BTreeSet<GroupId>) {
-        let others = (self.pending.iter())
+        let others = self
+            .pending
+            .iter()
             .filter(|(id, repair)| !repair.is_parked && !groups.contains(&id.group));
         let excess = others.skip(self.limits.active_count + self.limits.page_size);
         for segment in Vec::from_iter(excess.map(|(&id, _)| id)) {
@@ -241,7 +245,10 @@ impl<Handle> Planner<Handle> {
     /// Lists every group again after `index`, because the catalog may have lost the later commits
     /// and reuses their indexes.
     pub fn discard_commits(&mut self, index: CommitIndex) {
-        let lost = (self.pending.iter()).filter(|(_, repair)| repair.position.index > index);
+        let lost = self
+            .pending
+            .iter()
+            .filter(|(_, repair)| repair.position.index > index);
         for segment in Vec::from_iter(lost.map(|(&segment, _)| segment)) {
             self.cancel_repair(segment);
         }
@@ -317,7 +324,7 @@ impl<Handle> Planner<Handle> {
         }) {
             let verified = self
                 .list_parked()
-                .filter(|(_, it)| it.copy != CopyState::Suspect);
+                .filter(|(_, state)| state.copy != CopyState::Suspect);
             for segment in Vec::from_iter(verified.map(|(segment, _)| segment)) {
                 self.reschedule_segment(segment, Schedule::Deferred);
             }
@@ -386,7 +393,9 @@ impl<Handle> Planner<Handle> {
     pub fn plan_verdict_round(&mut self) -> Vec<SegmentId> {
         self.verdict_round += 1;
         let start = self.last_checked_segment.map_or(Unbounded, Excluded);
-        let segments: Vec<SegmentId> = (self.pending.range((start, Unbounded)))
+        let segments: Vec<SegmentId> = self
+            .pending
+            .range((start, Unbounded))
             .filter(|(_, repair)| repair.admitted_in_round + 1 < self.verdict_round)
             .map(|(segment, _)| *segment)
             .take(self.limits.verdict_count)
@@ -507,7 +516,8 @@ impl<Handle> Planner<Handle> {
 
     /// Yields the groups that may be reported (I14).
     pub fn list_reconciled_groups(&self) -> impl Iterator<Item = GroupProgress> {
-        (self.list_owned_groups()).filter(|progress| self.groups[&progress.group].is_reconciled)
+        self.list_owned_groups()
+            .filter(|progress| self.groups[&progress.group].is_reconciled)
     }
 
     /// Returns the pending and unrecoverable totals. The other fields are 0.

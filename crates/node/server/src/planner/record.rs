@@ -239,7 +239,7 @@ impl GapRecord {
         let is_pending = matches!(gap.state.schedule, Schedule::Pending(_));
         if !is_pending {
             let [first, end] =
-                [gap.start, gap.end].map(|bound| live.partition_point(|it| it.0 < bound));
+                [gap.start, gap.end].map(|bound| live.partition_point(|entry| entry.0 < bound));
             let listed_bytes = live[first..end].iter().map(|&(_, bytes)| bytes).sum();
             gap.size.count = gap.size.count.saturating_sub((end - first) as u64);
             gap.size.bytes = gap.size.bytes.saturating_sub(listed_bytes);

@@ -25,7 +25,9 @@ impl<Handle> Planner<Handle> {
         mut budget: EditBudget,
     ) -> Vec<GroupGaps> {
         let previous_ranges = std::mem::take(&mut reported.0);
-        let groups = (self.groups.iter())
+        let groups = self
+            .groups
+            .iter()
             .filter(|(_, state)| state.is_reconciled)
             .filter(|(_, state)| !state.role.is_owner || !state.is_complete());
         let groups = groups.map(|(&group, state)| {
@@ -34,7 +36,9 @@ impl<Handle> Planner<Handle> {
             let ranges = ranges.take_while(|range| range.start.index <= state.listed_through);
             let (edits, first_omitted) = budget.compute_edits(previous, ranges);
             let ranges = apply_edits(previous, &edits, MAX_RANGE_COUNT);
-            (reported.0).insert(group, ranges.expect("the record's ranges are sorted"));
+            reported
+                .0
+                .insert(group, ranges.expect("the record's ranges are sorted"));
             GroupGaps {
                 group,
                 epoch: state.role.epoch,
@@ -87,7 +91,9 @@ impl<Handle> Planner<Handle> {
             .filter(|(_, state)| state.is_unrecoverable());
         for (segment, state) in failures.take(MAX_LEGACY_FAILURE_COUNT) {
             report.unrecoverable_segments.push(segment);
-            (report.unattempted_segments).extend((!state.has_source_failure).then_some(segment));
+            report
+                .unattempted_segments
+                .extend((!state.has_source_failure).then_some(segment));
         }
     }
 }

@@ -108,7 +108,8 @@ impl Simulation {
                 .values()
                 .filter(|live| live.descriptor.id.group == group)
         };
-        let mut keys: Vec<_> = (segments().map(|live| (live.committed_at, live.descriptor.id)))
+        let mut keys: Vec<_> = segments()
+            .map(|live| (live.committed_at, live.descriptor.id))
             .filter(|key| key.0 > cursor.complete_through && Some(*key) > cursor.partial)
             .collect();
         keys.sort();
@@ -127,7 +128,8 @@ impl Simulation {
                 .map(|(_, id)| IndexEntry::Live(self.live[id]))
                 .collect(),
             next_cursor: IndexCursor {
-                complete_through: (keys.get(listed.len()))
+                complete_through: keys
+                    .get(listed.len())
                     .map_or(self.position.index, |next| CommitIndex(next.0.0 - 1)),
                 partial: None,
             },
@@ -301,19 +303,19 @@ impl Simulation {
             for (id, segment) in self
                 .live
                 .iter()
-                .filter(|(id, it)| id.group == gaps.group && it.committed_at <= end)
+                .filter(|(id, segment)| id.group == gaps.group && segment.committed_at <= end)
             {
                 let position = IndexPosition::from_segment(segment);
                 let is_missing = ranges
                     .iter()
-                    .any(|it| (it.start..it.end).contains(&position));
+                    .any(|range| (range.start..range.end).contains(&position));
                 // A listing may have checked the disk before a repair ended.
                 let state = self.planner.groups[&id.group]
                     .record
                     .find_gap(position)
-                    .map(|it| it.state);
-                let is_repeated =
-                    state.is_some_and(|it| it.failure.is_none()) && self.repaired.contains(id);
+                    .map(|gap| gap.state);
+                let is_repeated = state.is_some_and(|state| state.failure.is_none())
+                    && self.repaired.contains(id);
                 assert!(
                     is_missing != self.stored.contains(id) || (is_missing && is_repeated),
                     "{segment:?}"
@@ -385,9 +387,10 @@ fn watermarks_and_ranges_are_true_and_irreparable_segments_stop_no_others() {
     for seed in 0..100 {
         let mut simulation = Simulation::new(seed);
         for _ in 0..600 {
-            match simulation.random.random_ratio(1, 8) {
-                true => simulation.run_external_step(),
-                false => simulation.run_node_step(),
+            if simulation.random.random_ratio(1, 8) {
+                simulation.run_external_step()
+            } else {
+                simulation.run_node_step()
             }
             simulation.check_invariants();
         }
@@ -479,7 +482,9 @@ fn ranges_beyond_one_reports_budget_follow_in_later_reports() {
         ..EditBudget::PER_REPORT
     };
     let build_gaps = |simulation: &mut Simulation| {
-        (simulation.planner).build_group_gaps(&mut simulation.reported_ranges, budget)
+        simulation
+            .planner
+            .build_group_gaps(&mut simulation.reported_ranges, budget)
     };
     let groups = build_gaps(&mut simulation);
     assert!(
@@ -522,14 +527,14 @@ fn damage_and_completion_are_signalled_at_once() {
     let mut simulation = Simulation::new(4);
     let id = simulation.commit_segments(1)[0];
     simulation.run_until(Simulation::is_complete);
-    simulation.planner.take_signals();
+    simulation.planner.take_pending_actions();
     simulation
         .planner
         .add_damaged_segment(simulation.live[&id], CopyState::Absent, |_| ());
-    let signals = simulation.planner.take_signals();
+    let signals = simulation.planner.take_pending_actions();
     assert!(signals.needs_report && signals.needs_checkpoint);
     simulation.planner.remove_pending(id);
-    assert!(simulation.planner.take_signals().needs_report);
+    assert!(simulation.planner.take_pending_actions().needs_report);
 }
 
 #[test]
@@ -572,7 +577,9 @@ fn source_failure_outlasts_later_repairs_that_reach_no_helper() {
     simulation.start_listing(ListingScope::AllGroups);
     simulation.advance_listing();
     for (has_source_failure, expected) in [(false, false), (true, true), (false, true)] {
-        (simulation.planner).record_failure(id, RepairFailure::Unrecoverable, has_source_failure);
+        simulation
+            .planner
+            .record_failure(id, RepairFailure::Unrecoverable, has_source_failure);
         simulation.check_report(EditBudget::PER_REPORT);
         assert_eq!(
             simulation.leader_ranges[&id.group][0].has_source_failure,
@@ -617,7 +624,9 @@ fn report_has_the_last_acknowledged_segment_that_is_missing() {
             segment.acknowledged_slots.insert(Slot::ALL[0]);
             expected.insert(id.group, segment.committed_at);
         }
-        (simulation.planner).add_damaged_segment(segment, CopyState::Absent, |_| ());
+        simulation
+            .planner
+            .add_damaged_segment(segment, CopyState::Absent, |_| ());
         for (id, group) in &simulation.planner.groups {
             assert_eq!(
                 group.last_lost_at,
@@ -626,7 +635,13 @@ fn report_has_the_last_acknowledged_segment_that_is_missing() {
         }
     }
     simulation.run_until(Simulation::is_complete);
-    assert!((simulation.planner.groups.values()).all(|it| it.last_lost_at.0 == 0));
+    assert!(
+        simulation
+            .planner
+            .groups
+            .values()
+            .all(|group| group.last_lost_at.0 == 0)
+    );
 }
 
 #[test]
@@ -635,10 +650,10 @@ fn deferred_segment_awaits_one_attempt_per_scrub() {
     simulation.irreparable = simulation.commit_segments(100).into_iter().collect();
     let segments = Vec::from_iter(simulation.live.values().copied());
     let count_awaited = |simulation: &Simulation| {
-        (segments
+        segments
             .iter()
-            .filter(|it| simulation.planner.awaits_attempt(it)))
-        .count()
+            .filter(|segment| simulation.planner.awaits_attempt(segment))
+            .count()
     };
     simulation.run_pass();
     for _ in 0..2 {
@@ -670,7 +685,7 @@ fn passes_over_deferred_segments_do_not_starve_a_later_segment() {
             let active = planner
                 .pending
                 .iter()
-                .filter(|(id, it)| id.group == group && !it.is_parked);
+                .filter(|(id, pending)| id.group == group && !pending.is_parked);
             match active
                 .min_by_key(|(_, repair)| repair.position)
                 .map(|(&id, _)| id)
@@ -712,7 +727,9 @@ fn damage_report_does_not_readmit_a_deferred_segment() {
     simulation.run_pass();
     simulation.stored.clear();
     for &segment in simulation.live.values() {
-        (simulation.planner).add_damaged_segment(segment, CopyState::Suspect, |_| ());
+        simulation
+            .planner
+            .add_damaged_segment(segment, CopyState::Suspect, |_| ());
     }
     assert_eq!(simulation.planner.count_active(), 1);
     simulation.run_pass();

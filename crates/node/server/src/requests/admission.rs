@@ -45,7 +45,9 @@ impl TransferQueue {
             Tenant::from(caller),
             open_count as usize * TRANSFER_MEMORY_SIZE,
         );
-        let memory = (self.memory).try_reserve_for_member(&tenant, TRANSFER_MEMORY_SIZE, key_usage);
+        let memory = self
+            .memory
+            .try_reserve_for_member(&tenant, TRANSFER_MEMORY_SIZE, key_usage);
         let memory = memory.map_err(|_| NodeFailure::Busy)?;
         let queue_permit = self.queue.try_admit(&tenant, 1, Instant::now());
         let queue_permit = queue_permit.map_err(|_| NodeFailure::Busy)?;

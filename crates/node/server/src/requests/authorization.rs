@@ -15,8 +15,12 @@ pub async fn authorize_request(
     request: &NodeRequest,
 ) -> Result<(), NodeFailure> {
     let wait_for_map = |version| context.map_waiter.wait_for_map(caller, version);
-    let get_slot =
-        |node: NodeId| (context.view.get_certified_slot(node.operator)).map_err(deny_request);
+    let get_slot = |node: NodeId| {
+        context
+            .view
+            .get_certified_slot(node.operator)
+            .map_err(deny_request)
+    };
     match (request, caller) {
         (NodeRequest::Probe | NodeRequest::IsSuperseded(_), _)
         | (
@@ -74,9 +78,9 @@ pub async fn authorize_request(
             get_slot(node)?,
             segment.group,
         ),
-        (NodeRequest::StatProjections { segments }, _) => {
-            (segments.iter()).try_for_each(|segment| check_hospital(caller, *segment))
-        }
+        (NodeRequest::StatProjections { segments }, _) => segments
+            .iter()
+            .try_for_each(|segment| check_hospital(caller, *segment)),
         (
             &NodeRequest::ConfirmProjections {
                 group,
@@ -153,11 +157,12 @@ fn check_owner(
     slot: Slot,
     group: GroupId,
 ) -> Result<(), NodeFailure> {
-    match map.get_owner(group, slot) == Some(node) {
-        true => Ok(()),
-        false => Err(deny_request(format!(
+    if map.get_owner(group, slot) == Some(node) {
+        Ok(())
+    } else {
+        Err(deny_request(format!(
             "node {node} does not own group {group}"
-        ))),
+        )))
     }
 }
 
@@ -174,7 +179,10 @@ fn check_assignment(
         let reason = format!("group {group} has assignment {actual:?}, expected {expected:?}");
         return Err(deny_request(reason));
     }
-    match (headers.iter()).find(|header| (header.segment.group, header.slot) != (group, slot)) {
+    match headers
+        .iter()
+        .find(|header| (header.segment.group, header.slot) != (group, slot))
+    {
         Some(header) => Err(deny_request(format!(
             "{header:?} is not of group {group} and slot {slot}"
         ))),

@@ -5,7 +5,6 @@ use super::{RequestError, report_unavailable};
 use crate::collector::{delete_confirmed_dead, select_dead};
 use crate::context::NodeContext;
 use crate::error::MaintenanceError;
-use crate::sweep::DEFERRED_SWEEP_TIME;
 use coravel_protocol::erasure::{
     LostProjections, MAX_ERASED_SEGMENT_COUNT, MAX_LOST_PROJECTION_COUNT, MAX_SWEEP_AGE, SweepCause,
 };
@@ -13,6 +12,12 @@ use coravel_protocol::node::NodeFailure;
 use coravel_protocol::query::{GetRemovalCoverage, Verdict};
 use coravel_store::StoreError;
 use coravel_types::{HospitalId, SegmentId};
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+/// A request waits this long for a sweep of all records, so a small disk confirms the first one.
+const SWEEP_TIMEOUT: Duration = Duration::from_secs(10);
+const SWEEP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The request is no evidence (I13), so this deletes only what the collector would.
 pub async fn erase_projections(
@@ -66,12 +71,12 @@ pub async fn confirm_sweep(
 ) -> Result<LostProjections, RequestError> {
     let query = context.view.get_catalog().run_query(GetRemovalCoverage {});
     let cause = query.await.map_err(MaintenanceError::from)?.sweep_cause;
-    let Some(segments) = find_sweep_result(context, cause, hospital, after) else {
+    let Some(segments) = find_sweep_result(context, cause, hospital, after).await else {
         let reason = "it is checking its whole disk for data that was deleted earlier";
         return Err(report_unavailable(reason).into());
     };
     let store = &context.maintenance_store;
-    if cause.is_some() && after.is_none() {
+    if after.is_none() {
         store.erase_dead_records().await?;
     }
     let is_full = segments.len() == MAX_LOST_PROJECTION_COUNT;
@@ -97,21 +102,36 @@ pub async fn confirm_sweep(
     Ok(page)
 }
 
-/// Returns `None`, and starts a sweep, unless the last one is recent and follows `cause`.
-fn find_sweep_result(
+/// A periodic sweep omits records, so it does not show that the node has missed no dead entry.
+fn has_recent_full_sweep(context: &NodeContext) -> bool {
+    let mut state = context.checkpointer.state.lock();
+    let start = state.get_sweep_progress().last_full_sweep_start;
+    start.is_some_and(|start| start.elapsed().is_ok_and(|age| age <= MAX_SWEEP_AGE))
+}
+
+/// Starts a sweep of all records unless the last one is recent and follows `cause`. Returns `None`
+/// until that has ended.
+async fn find_sweep_result(
     context: &NodeContext,
     cause: Option<SweepCause>,
     hospital: HospitalId,
     after: Option<SegmentId>,
 ) -> Option<Vec<SegmentId>> {
-    let last_end = context.checkpointer.state.lock().last_sweep_end;
-    let is_overdue = last_end.elapsed().is_ok_and(|age| age > MAX_SWEEP_AGE);
-    let mut sweeps = context.erasure_sweeps.lock();
-    if sweeps.request_sweep(cause) || (is_overdue && last_end != DEFERRED_SWEEP_TIME) {
-        context.wakeups.sweep.notify_one();
-    }
-    let segments = cause.map_or(Some(Vec::new()), |cause| {
-        sweeps.list_unknown_segments(cause, hospital, after)
-    });
-    segments.filter(|_| !is_overdue)
+    let is_overdue = !has_recent_full_sweep(context);
+    let segments = {
+        let mut sweeps = context.erasure_sweeps.lock();
+        if sweeps.request_sweep(cause) || (is_overdue && !sweeps.is_running) {
+            context.wakeups.sweep.notify_one();
+        }
+        cause.map_or(Some(Vec::new()), |cause| {
+            sweeps.list_unknown_segments(cause, hospital, after)
+        })?
+    };
+    let wait_for_sweep = async {
+        while !has_recent_full_sweep(context) {
+            sleep(SWEEP_POLL_INTERVAL).await;
+        }
+    };
+    timeout(SWEEP_TIMEOUT, wait_for_sweep).await.ok()?;
+    Some(segments)
 }

@@ -22,7 +22,6 @@ use coravel_transport::{
 };
 use coravel_types::{DiskHealth, Identity, SignedRevocation};
 use minicbor::Encode;
-pub use revocation_age::RevocationRelayTime;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -116,7 +115,7 @@ impl RequestServer {
             Ok(Ok(request)) => request,
             Ok(Err(TransportError::Decode { error, .. })) => {
                 metrics.count_request("unknown", "invalid");
-                let reason = coravel_types::Software::describe_unknown_request(error);
+                let reason = coravel_types::SoftwareVersion::describe_unknown_request(error);
                 let reply = NodeReply::<()>::Err(NodeFailure::InvalidRequest { reason });
                 return drop(send_message(&mut stream, &reply).await);
             }

@@ -2,7 +2,7 @@
 
 use super::RequestError;
 use crate::context::NodeContext;
-use crate::reconciler::add_damaged_segment;
+use crate::missing_projections::add_damaged_segment;
 use coravel_protocol::gaps::CopyState;
 use coravel_protocol::node::StoredProjections;
 use coravel_protocol::query::Verdict;
@@ -40,7 +40,9 @@ pub async fn confirm_projections(
         .stat_projections(headers.to_vec())
         .await?;
     let reply = build_reply(context, &presences);
-    let missing: Vec<_> = (headers.iter().zip(&reply.is_stored))
+    let missing: Vec<_> = headers
+        .iter()
+        .zip(&reply.is_stored)
         .filter_map(|(header, is_stored)| (!is_stored).then_some(header.segment))
         .collect();
     for (segment, verdict) in context.fetch_verdicts(&missing).await? {
@@ -56,9 +58,9 @@ pub async fn confirm_projections(
 fn build_reply(context: &NodeContext, presences: &[Presence]) -> StoredProjections {
     StoredProjections {
         disk_incarnation: context.store.get_disk_incarnation(),
-        is_stored: (presences
+        is_stored: presences
             .iter()
-            .map(|presence| *presence == Presence::Stored))
-        .collect(),
+            .map(|presence| *presence == Presence::Stored)
+            .collect(),
     }
 }

@@ -13,13 +13,8 @@ use coravel_protocol::revocation::{
 };
 use coravel_transport::{Endpoint, Stream};
 use coravel_types::{FeatureLevel, Identity, tagged::decode_value};
-use parking_lot::Mutex;
 use std::time::SystemTime;
 use tokio::time::{Instant, timeout};
-
-/// When the node created the newest nonce that a relayed list has contained.
-#[derive(Default)]
-pub struct RevocationRelayTime(Mutex<Option<Instant>>);
 
 /// Fails if `caller` is a gateway that may have been revoked `max_revocation_age` ago.
 pub fn check_revocation_age(context: &NodeContext, caller: Identity) -> Result<(), NodeFailure> {

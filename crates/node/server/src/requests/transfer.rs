@@ -53,7 +53,9 @@ pub async fn send_projection(
 ) -> Result<(), RequestError> {
     let store = context.store.with_class(stream.get_class());
     let mut batches = split_ranges(header, ranges)?;
-    let stripes = (ranges.iter()).map(|range| usize::from(range.start)..usize::from(range.end));
+    let stripes = ranges
+        .iter()
+        .map(|range| usize::from(range.start)..usize::from(range.end));
     let reader = store.open_stripes(header, stripes).await?;
     // This also makes the stored slot equal to the slot that a calling node was checked against.
     if reader.get_header() != header {

@@ -74,7 +74,8 @@ impl Projection {
         let mut blocks = vec![0; geometry.get_projection_size(slot)];
         StdRng::seed_from_u64(counter.into()).fill(&mut blocks[..]);
         let mut hasher = ProjectionHasher::new(header);
-        (geometry.locate_blocks(slot, 0..geometry.get_stripe_count()))
+        geometry
+            .locate_blocks(slot, 0..geometry.get_stripe_count())
             .for_each(|(_, range)| hasher.add_block(&blocks[range]));
         Self {
             header,
@@ -134,7 +135,8 @@ impl Cluster {
             state: NodeState::In,
             approved_bytes: None,
         };
-        (self.catalog).update_state(|state| state.map.nodes.insert(id, record.into()));
+        self.catalog
+            .update_state(|state| state.map.nodes.insert(id, record.into()));
         let handle_stream = async |mut stream: Stream| {
             if let Ok(NodeRequest::IsSuperseded(_)) = stream.receive_message().await {
                 drop(stream.send_message(&NodeReply::Ok(false)).await);
@@ -198,7 +200,8 @@ impl Cluster {
         index: u32,
         configure: impl FnOnce(&mut NodeConfig),
     ) -> Node<'_> {
-        (self.start_node_with_id(get_node_id(1, index), configure)).await
+        self.start_node_with_id(get_node_id(1, index), configure)
+            .await
     }
 
     pub async fn start_node_with_id(
@@ -306,10 +309,12 @@ impl Node<'_> {
 
     pub fn add_superseded_incarnation(&self, incarnation: CatalogIncarnation) {
         let (service, _) = self.process.as_ref().unwrap();
-        (service.endpoint).add_permanent_revocations(&PermanentRevocations {
-            superseded_incarnations: [incarnation].into(),
-            ..Default::default()
-        });
+        service
+            .endpoint
+            .add_permanent_revocations(&PermanentRevocations {
+                superseded_incarnations: [incarnation].into(),
+                ..Default::default()
+            });
     }
 
     pub async fn wait_for_exit(&mut self) -> Result<(), NodeRunError> {

@@ -39,7 +39,9 @@ async fn blocked_deletions_stop_no_listing_and_survive_a_restart() {
     let list_entries = async {
         for _ in 0..12 {
             let entry = IndexEntry::Dead(dead.get_id());
-            cluster.catalog.update_state(|it| it.log.push(Some(entry)));
+            cluster
+                .catalog
+                .update_state(|state| state.log.push(Some(entry)));
             node.wait_until_complete().await;
         }
     };
@@ -48,7 +50,9 @@ async fn blocked_deletions_stop_no_listing_and_survive_a_restart() {
         .unwrap();
     node.stop_process().await;
     assert!(node.find_stored(&dead).exists());
-    (cluster.catalog).update_state(|state| state.are_verdicts_blocked = false);
+    cluster
+        .catalog
+        .update_state(|state| state.are_verdicts_blocked = false);
     node.start_process();
     wait_until("the erasure", || !node.find_stored(&dead).exists()).await;
 }
@@ -61,7 +65,9 @@ async fn dead_entry_that_a_verdict_contradicts_deletes_nothing() {
     cluster.catalog.update_state(|state| {
         state.supersede_segment(dead.get_id());
         state.verdicts.insert(dead.get_id(), Verdict::Dead);
-        (state.log).extend([&live, &dead].map(|it| Some(IndexEntry::Dead(it.get_id()))));
+        state
+            .log
+            .extend([&live, &dead].map(|projection| Some(IndexEntry::Dead(projection.get_id()))));
     });
     wait_until("the dead file is deleted", || {
         !node.find_stored(&dead).exists()
@@ -136,7 +142,9 @@ async fn release_keeps_uncommitted_and_superseded_segments() {
     let (live, superseded) = (node.store_segment(1).await, node.store_segment(2).await);
     let uncommitted = Projection::generate(3, SLOT);
     node.put_projection(GATEWAY, &uncommitted).await.unwrap();
-    (cluster.catalog).update_state(|state| state.supersede_segment(superseded.get_id()));
+    cluster
+        .catalog
+        .update_state(|state| state.supersede_segment(superseded.get_id()));
     node.wait_until_complete().await;
     let checkpoint_path = node.config.data_dir.join("checkpoint");
     wait_until("the group is recorded", || checkpoint_path.exists()).await;
@@ -225,7 +233,8 @@ async fn abandoned_upload_frees_a_full_node_without_a_sweep() {
         node.put_projection(GATEWAY, &next).await,
         Err(NodeFailure::DiskFull)
     );
-    (cluster.catalog)
+    cluster
+        .catalog
         .update_state(|state| state.verdicts.insert(abandoned.get_id(), Verdict::Dead));
     wait_until("the deletion", || {
         node.get_metrics_text().contains("reason=\"orphan\"} 1")
@@ -255,8 +264,10 @@ async fn undeletable_projection_does_not_stop_the_sweep() {
     while std::fs::create_dir(&index_path).is_err() {
         std::fs::remove_file(&index_path).unwrap();
     }
-    let verdicts = segments.into_iter().map(|it| (it, Verdict::Dead));
-    (cluster.catalog).update_state(|state| state.verdicts.extend(verdicts));
+    let verdicts = segments.into_iter().map(|segment| (segment, Verdict::Dead));
+    cluster
+        .catalog
+        .update_state(|state| state.verdicts.extend(verdicts));
     node.run_scrub().await;
     assert!(node.get_metrics_text().contains("reason=\"orphan\"} 4"));
 }
@@ -273,7 +284,9 @@ async fn group_that_cannot_be_listed_does_not_stop_the_sweep() {
     }
     // The process that received the uploads would delete them without a sweep.
     node.stop_process().await;
-    (cluster.catalog).update_state(|state| state.verdicts.extend(verdicts));
+    cluster
+        .catalog
+        .update_state(|state| state.verdicts.extend(verdicts));
     std::fs::write(node.config.data_dir.join("projections/group-0001"), "").unwrap();
     node.start_process();
     node.wait_until_complete().await;
@@ -431,7 +444,7 @@ async fn check_deferred_deletion(is_restarted: bool) {
         let marker = minicbor::to_vec(std::time::UNIX_EPOCH).unwrap();
         wait_until("the checkpoint of the deferral", || {
             std::fs::read(node.config.data_dir.join("checkpoint"))
-                .is_ok_and(|bytes| bytes.windows(marker.len()).any(|it| it == marker))
+                .is_ok_and(|bytes| bytes.windows(marker.len()).any(|window| window == marker))
         })
         .await;
         node.stop_process().await;

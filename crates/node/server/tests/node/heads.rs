@@ -21,7 +21,9 @@ fn start_cluster() -> Cluster {
 }
 
 fn set_unsettled(cluster: &Cluster, is_unsettled: bool) {
-    (cluster.catalog).update_state(|state| state.is_unsettled = is_unsettled);
+    cluster
+        .catalog
+        .update_state(|state| state.is_unsettled = is_unsettled);
 }
 
 /// Runs `change`, and returns once a node waits for its settlement.
@@ -40,6 +42,7 @@ fn sign_value<T: Statement>(value: T) -> Signed<T> {
 
 fn build_head(counter: u64, index: CommitIndex) -> Head {
     Head {
+        lock_digests: None,
         epoch: LeaseEpoch { counter, nonce: 0 },
         position: BranchPosition {
             incarnation: CatalogIncarnation(1),
@@ -61,9 +64,17 @@ struct Leader {
 
 impl Leader {
     async fn accept_stream(cluster: &Cluster, node: &Node<'_>) -> Self {
-        let has_stream = || (cluster.catalog.get_state().head_streams).contains_key(&node.id);
+        let has_stream = || {
+            cluster
+                .catalog
+                .get_state()
+                .head_streams
+                .contains_key(&node.id)
+        };
         wait_until("the stream of heads", has_stream).await;
-        let stream = (cluster.catalog).update_state(|state| state.head_streams.remove(&node.id));
+        let stream = cluster
+            .catalog
+            .update_state(|state| state.head_streams.remove(&node.id));
         let mut stream = stream.unwrap();
         Self {
             report: stream.receive_message().await.unwrap(),
@@ -85,7 +96,10 @@ impl Leader {
     /// Returns false if the node has closed the stream.
     async fn run_action(&mut self, action: HeadAction) -> bool {
         self.send_action(action).await
-            && (self.stream.receive_message().await)
+            && self
+                .stream
+                .receive_message()
+                .await
                 .map(|report| self.report = report)
                 .is_ok()
     }
@@ -93,7 +107,10 @@ impl Leader {
     /// Returns whether the node acknowledges `head`.
     async fn store_head(&mut self, head: Head) -> bool {
         let update = Some(PlacementUpdate::Whole(PLACEMENT.into()));
-        assert!((self.run_action(HeadAction::StoreHead(sign_value(head), update))).await);
+        assert!(
+            self.run_action(HeadAction::StoreHead(sign_value(head), update))
+                .await
+        );
         self.report.record.acknowledges_head(&head)
     }
 }
@@ -108,9 +125,15 @@ async fn promise_head_and_placement_survive_a_restart_and_need_no_map() {
         build_head(2, CommitIndex(0)).epoch,
     );
     assert!(leader.store_head(head).await);
-    assert!((leader.run_action(HeadAction::StorePromise(sign_value(promise)))).await);
+    assert!(
+        leader
+            .run_action(HeadAction::StorePromise(sign_value(promise)))
+            .await
+    );
     node.stop_process().await;
-    (cluster.catalog).update_state(|state| state.are_maps_refused = true);
+    cluster
+        .catalog
+        .update_state(|state| state.are_maps_refused = true);
     node.start_process();
 
     let mut leader = Leader::accept_stream(&cluster, &node).await;
@@ -178,7 +201,9 @@ async fn node_leaves_a_leader_without_a_lease() {
             tokio::time::sleep(HEAD_INTERVAL / 4).await;
         }
     };
-    (tokio::time::timeout(Duration::from_secs(60), requests).await).unwrap();
+    tokio::time::timeout(Duration::from_secs(60), requests)
+        .await
+        .unwrap();
     Leader::accept_stream(&cluster, &node).await;
 }
 
@@ -199,8 +224,13 @@ async fn new_epoch_lists_the_indexes_of_unsettled_commits_again() {
         state.commit_segment(Projection::generate(3, SLOT).get_descriptor());
         state.listed_entry_count
     });
-    assert!((leader.store_head(build_head(2, settled.position.index))).await);
-    (node.wait_for_report("the repair", |report| report.repair.pending_count == 1)).await;
+    assert!(
+        leader
+            .store_head(build_head(2, settled.position.index))
+            .await
+    );
+    node.wait_for_report("the repair", |report| report.repair.pending_count == 1)
+        .await;
     // Two replicas list the one entry above the settled head.
     assert_eq!(
         cluster.catalog.get_state().listed_entry_count,

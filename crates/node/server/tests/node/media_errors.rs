@@ -19,7 +19,7 @@ async fn find_extent_path(disk: &SimulatedDisk) -> String {
         .unwrap();
     let extent = entries
         .iter()
-        .find(|it| it.name.ends_with(".extent"))
+        .find(|entry| entry.name.ends_with(".extent"))
         .unwrap();
     format!("{GROUP_DIRECTORY}/{}", extent.name)
 }
@@ -33,7 +33,10 @@ async fn projection_is_restored_from_two_sources_with_different_unreadable_secto
         let disk = SimulatedDisk::new(0, SimulatedDiskConfig::default());
         let mut node = cluster.start_node(index, |_| {}).await;
         node.stop_process().await;
-        cluster.assign_group(node.id, &Vec::from_iter(sources.iter().map(|it| it.id)));
+        cluster.assign_group(
+            node.id,
+            &Vec::from_iter(sources.iter().map(|source| source.id)),
+        );
         node.simulated_disk = Some(disk.clone());
         node.start_process();
         node.wait_until_complete().await;
@@ -101,15 +104,22 @@ async fn unloadable_group_neither_blocks_the_checks_of_moving_groups_nor_stays_l
     cluster.assign_group(get_node_id(1, 1), &[previous.id]);
     cluster.catalog.update_state(|state| {
         state.map.groups.push(state.map.groups[0]);
-        (state.map.previous_owners).insert((other_group, SLOT), vec![previous.id]);
+        state
+            .map
+            .previous_owners
+            .insert((other_group, SLOT), vec![previous.id]);
     });
     previous.start_process();
     let is_complete = |report: &NodeReport, group| {
         let mut checks = report.moving_groups.iter();
-        checks.any(|it| it.group == group && it.complete_through >= it.epoch)
+        checks.any(|check| check.group == group && check.complete_through >= check.epoch)
     };
-    let has_loss =
-        |report: &NodeReport| (report.moving_groups.iter()).any(|it| it.lost_range.is_some());
+    let has_loss = |report: &NodeReport| {
+        report
+            .moving_groups
+            .iter()
+            .any(|check| check.lost_range.is_some())
+    };
     let is_checked = |report: &NodeReport| is_complete(report, other_group) && has_loss(report);
     previous.wait_for_report("both checks", is_checked).await;
 
@@ -143,7 +153,9 @@ async fn copy_counts_as_stored_again_after_read_errors_that_outlast_a_verificati
     let path = find_extent_path(&disk).await;
     disk.set_unreadable(&path, 0..512).unwrap();
     let stripes = [projection.get_all_stripes()];
-    (node.read_ranges(GATEWAY, projection.header, &stripes).await).unwrap_err();
+    node.read_ranges(GATEWAY, projection.header, &stripes)
+        .await
+        .unwrap_err();
     wait_until_unrecoverable(&node).await;
     // The node verifies such copies every 5 s.
     sleep(Duration::from_secs(6)).await;
@@ -169,8 +181,11 @@ async fn readable_copy_on_a_full_copy_on_write_disk_is_not_unrecoverable() {
         assert_eq!(report.unrecoverable_segments, []);
         let state = cluster.catalog.get_state();
         let ranges = state.gap_ranges.get(&(node.id, GROUP));
-        ranges.is_some_and(|ranges| ranges.iter().any(|it| it.copy == CopyState::Undurable))
-            && report.groups[0].complete_through < state.get_index()
+        ranges.is_some_and(|ranges| {
+            ranges
+                .iter()
+                .any(|range| range.copy == CopyState::Undurable)
+        }) && report.groups[0].complete_through < state.get_index()
     };
     node.wait_for_report("the readable copy", is_undurable)
         .await;
@@ -186,7 +201,9 @@ async fn readable_copy_on_an_unwritable_sector_is_not_unrecoverable() {
     disk.set_unwritable(&path, 0..512).unwrap();
     disk.set_unreadable(&path, 0..512).unwrap();
     let stripes = [projection.get_all_stripes()];
-    (node.read_ranges(GATEWAY, projection.header, &stripes).await).unwrap_err();
+    node.read_ranges(GATEWAY, projection.header, &stripes)
+        .await
+        .unwrap_err();
     wait_until_unrecoverable(&node).await;
     disk.set_readable(&path).unwrap();
     node.wait_until_complete().await;

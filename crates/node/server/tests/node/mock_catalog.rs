@@ -147,23 +147,6 @@ impl CatalogState {
         })
     }
 
-    /// Like `list_page` for a `max_count` of 0.
-    fn summarize_group(&mut self, group: GroupId, cursor: IndexCursor) -> Option<GroupPage> {
-        let listed_entry_count = self.listed_entry_count;
-        let page = self.list_page(group, cursor);
-        self.listed_entry_count = listed_entry_count;
-        let is_live = |(id, verdict): &(&SegmentId, &Verdict)| {
-            id.group == group && matches!(verdict, Verdict::Live(_))
-        };
-        Some(GroupPage {
-            entries: Vec::new(),
-            next_cursor: cursor,
-            is_truncated: true,
-            live_count: self.verdicts.iter().filter(is_live).count() as u64,
-            ..page?
-        })
-    }
-
     fn answer_query(&mut self, query: Query) -> QueryOutcome {
         let position = self.get_position();
         Ok(match query {
@@ -178,23 +161,26 @@ impl CatalogState {
             }
             Query::GetVerdicts(query) => {
                 let get_verdict = |id: &SegmentId| {
-                    let is_wrong = self.wrong_verdict_segment.take_if(|it| it == id).is_some();
+                    let is_wrong = self
+                        .wrong_verdict_segment
+                        .take_if(|segment| segment == id)
+                        .is_some();
                     let verdict = self.verdicts.get(id).filter(|_| !is_wrong);
                     verdict.copied().unwrap_or(Verdict::Retained)
                 };
                 GetVerdicts::encode_response(&query.segments.iter().map(get_verdict).collect())
             }
             Query::ListGroupChanges(query) => {
-                let pages = (query.cursors.into_iter())
+                let pages = query
+                    .cursors
+                    .into_iter()
                     .filter(|_| query.incarnation == position.incarnation)
-                    .filter_map(|(group, cursor)| match query.max_count {
-                        0 => self.summarize_group(group, cursor),
-                        _ => self.list_page(group, cursor),
-                    })
+                    .filter_map(|(group, cursor)| self.list_page(group, cursor))
                     .collect();
                 ListGroupChanges::encode_response(&GroupChanges { position, pages })
             }
             Query::GetRemovalCoverage(_) => GetRemovalCoverage::encode_response(&RemovalCoverage {
+                locks_lost_at: None,
                 has_unlisted_grace_periods: false,
                 has_rollback_leases: false,
                 sweep_cause: self.sweep_cause,
@@ -235,7 +221,7 @@ impl MockCatalog {
                     drop(
                         self.0
                             .subscribe()
-                            .wait_for(|it| !it.are_verdicts_blocked)
+                            .wait_for(|state| !state.are_verdicts_blocked)
                             .await,
                     );
                 }
@@ -286,7 +272,12 @@ impl MockCatalog {
                 let outcome = self.update_state(|state| state.answer_query(query));
                 stream.send_message(&CatalogReply::Ok(())).await?;
                 self.update_state(|state| state.settled_query_count += 1);
-                drop((self.0.subscribe().wait_for(|state| !state.is_unsettled)).await);
+                drop(
+                    self.0
+                        .subscribe()
+                        .wait_for(|state| !state.is_unsettled)
+                        .await,
+                );
                 stream.send_message(&CatalogReply::Ok(outcome)).await
             }
             CatalogRequest::ExchangeHeads => {

@@ -51,10 +51,11 @@ fn create_incompleteness_check(
 async fn restart_lists_nothing_again_and_registers_only_a_new_disk() {
     let cluster = Cluster::start();
     let (previous, mut owner, projections) = start_moved_group(&cluster, |_| {}).await;
-    let has_listed = |it: &NodeReport| {
-        it.moving_groups
+    let has_listed = |report: &NodeReport| {
+        report
+            .moving_groups
             .iter()
-            .any(|it| it.listed_through >= it.epoch)
+            .any(|check| check.listed_through >= check.epoch)
     };
     previous.wait_for_report("its check", has_listed).await;
     let get_counts = || {
@@ -80,7 +81,9 @@ async fn restart_lists_nothing_again_and_registers_only_a_new_disk() {
 #[tokio::test]
 async fn pages_that_end_inside_a_commit_are_continued() {
     let cluster = Cluster::start();
-    (cluster.catalog).update_state(|state| state.splits_commits = true);
+    cluster
+        .catalog
+        .update_state(|state| state.splits_commits = true);
     let (_previous, owner, projections) = start_moved_group(&cluster, |_| {}).await;
     for projection in &projections {
         owner.assert_stored(projection).await;
@@ -228,10 +231,10 @@ async fn background_scrub_restores_files_that_nobody_reads() {
     let configure = |config: &mut NodeConfig| config.scrub_interval = Duration::from_millis(100);
     let (previous, owner, projections) = start_moved_group(&cluster, configure).await;
     owner.find_stored(&projections[0]).flip_bit().unwrap();
-    (owner
+    owner
         .find_stored(&projections[1])
-        .change_contents(Vec::clear))
-    .unwrap();
+        .change_contents(Vec::clear)
+        .unwrap();
     owner.find_stored(&projections[2]).remove().unwrap();
     let is_restored = |projection| has_original_contents(&owner, &previous, projection);
     wait_until("the files are restored", || {
@@ -257,7 +260,9 @@ async fn read_of_an_absent_projection_under_the_watermark_starts_its_repair() {
 async fn damage_found_without_the_catalog_survives_a_restart() {
     let cluster = Cluster::start();
     let (previous, mut owner, [projection, ..]) = start_moved_group(&cluster, |_| {}).await;
-    (cluster.catalog).update_state(|state| state.is_unavailable = true);
+    cluster
+        .catalog
+        .update_state(|state| state.is_unavailable = true);
     owner.find_stored(&projection).flip_bit().unwrap();
     let stripes = [projection.get_all_stripes()];
     let reply = owner
@@ -265,7 +270,9 @@ async fn damage_found_without_the_catalog_survives_a_restart() {
         .await;
     assert_eq!(reply, Err(NodeFailure::Corrupt));
     owner.stop_process().await;
-    (cluster.catalog).update_state(|state| state.is_unavailable = false);
+    cluster
+        .catalog
+        .update_state(|state| state.is_unavailable = false);
     owner.start_process();
     owner.wait_until_complete().await;
     assert!(has_original_contents(&owner, &previous, &projection));
@@ -433,7 +440,9 @@ async fn node_exits_if_nothing_is_mounted_at_its_registered_mount_point() {
             registration_count
         );
     }
-    (cluster.catalog).update_state(|state| state.map.nodes.insert(node.id, original));
+    cluster
+        .catalog
+        .update_state(|state| state.map.nodes.insert(node.id, original));
     node.start_process();
     node.wait_until_complete().await;
 }
@@ -452,8 +461,8 @@ async fn previous_owner_reports_what_it_holds() {
     let is_complete = |report: &NodeReport| {
         let mut groups = report.moving_groups.iter();
         let gaps = report.gaps.iter().flatten().next();
-        groups.any(|it| it.complete_through >= last && it.lost_range.is_none())
-            && gaps.is_some_and(|it| it.listed_through >= last && it.edits.is_empty())
+        groups.any(|check| check.complete_through >= last && check.lost_range.is_none())
+            && gaps.is_some_and(|gaps| gaps.listed_through >= last && gaps.edits.is_empty())
     };
     previous
         .wait_for_report("a complete record", is_complete)
@@ -464,7 +473,8 @@ async fn previous_owner_reports_what_it_holds() {
     previous.start_process();
     let has_loss = |report: &NodeReport| {
         let mut groups = report.moving_groups.iter();
-        groups.any(|it| it.complete_through < first && it.lost_range == Some((first, last)))
+        groups
+            .any(|check| check.complete_through < first && check.lost_range == Some((first, last)))
     };
     previous.wait_for_report("the loss", has_loss).await;
     let ranges = cluster.catalog.get_state().gap_ranges[&(previous.id, GROUP)].clone();
@@ -491,6 +501,8 @@ async fn repair_of_an_unknown_segment_ends_only_if_the_index_omits_it() {
         state.listed_entry_count >= listed_count + 2
     })
     .await;
-    (cluster.catalog).update_state(|state| state.log[committed_at.0 as usize - 1] = None);
+    cluster
+        .catalog
+        .update_state(|state| state.log[committed_at.0 as usize - 1] = None);
     node.wait_until_complete().await;
 }

@@ -237,7 +237,9 @@ async fn revocation_survives_a_restart_without_the_catalog_and_the_checkpoint() 
     for name in ["checkpoint", "safety.0"] {
         std::fs::write(node.config.data_dir.join(name), "corrupt").unwrap();
     }
-    (cluster.catalog).update_state(|state| state.is_unavailable = true);
+    cluster
+        .catalog
+        .update_state(|state| state.is_unavailable = true);
     node.start_process();
     let address = node.config.listen_address;
     wait_until("the node listens", || {
@@ -280,7 +282,6 @@ async fn fuzzed_requests_get_a_reply_and_change_no_projection() {
         },
         map_version,
         window_size: 1 << 16,
-        yields_cpu: None,
         mask_cipher: None,
     };
     let (stripes, segments) = (vec![0..1, 3..5], vec![header.segment; 2]);
@@ -350,7 +351,9 @@ async fn node_stores_nothing_while_the_map_lists_it_on_another_host() {
     let projection = Projection::generate(1, SLOT);
     let error = node.put_projection(GATEWAY, &projection).await.unwrap_err();
     assert!(error.to_string().contains("host"), "{error}");
-    (cluster.catalog).update_state(|state| state.is_unavailable = false);
+    cluster
+        .catalog
+        .update_state(|state| state.is_unavailable = false);
     wait_until("the registration", || {
         cluster.catalog.get_state().registration_count == 2
     })
@@ -362,7 +365,9 @@ async fn node_stores_nothing_while_the_map_lists_it_on_another_host() {
 async fn administrator_delivers_a_signed_revocation_without_the_catalog() {
     let cluster = Cluster::start();
     let mut node = cluster.start_node(0, |_| {}).await;
-    (cluster.catalog).update_state(|state| state.is_unavailable = true);
+    cluster
+        .catalog
+        .update_state(|state| state.is_unavailable = true);
     let revocation = coravel_types::Revocation::Identity(GATEWAY);
     for (pki, is_valid) in [
         (&coravel_pki::TestCluster::new(), false),
@@ -380,6 +385,8 @@ async fn administrator_delivers_a_signed_revocation_without_the_catalog() {
             tokio::time::sleep(std::time::Duration::from_millis(10)).await;
         }
     };
-    (tokio::time::timeout(std::time::Duration::from_secs(60), restart).await).unwrap();
+    tokio::time::timeout(std::time::Duration::from_secs(60), restart)
+        .await
+        .unwrap();
     assert!(!node.accepts_caller(GATEWAY).await);
 }

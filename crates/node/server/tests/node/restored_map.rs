@@ -25,13 +25,15 @@ async fn owner_in_a_restored_map_copies_the_group_from_every_node_that_stores_it
     for (_, projection) in &holders {
         cluster.commit_segment(projection);
     }
-    (cluster.catalog).update_state(|state| state.map.version.incarnation = CatalogIncarnation(2));
+    cluster
+        .catalog
+        .update_state(|state| state.map.version.incarnation = CatalogIncarnation(2));
     cluster.assign_group(owner.id, &[]);
     for (node, projection) in &mut holders {
         node.start_process();
         let expected = [(GROUP, projection.blocks.len() as u64)];
-        node.wait_for_report("the offer", |it| {
-            it.offered_group_count == 1 && it.offered_bytes == expected
+        node.wait_for_report("the offer", |report| {
+            report.offered_group_count == 1 && report.offered_bytes == expected
         })
         .await;
     }
@@ -39,8 +41,8 @@ async fn owner_in_a_restored_map_copies_the_group_from_every_node_that_stores_it
     owner.wait_until_complete().await;
     for (node, projection) in &holders {
         owner.assert_stored(projection).await;
-        node.wait_for_report("the confirmation", |it| {
-            it.offered_group_count == 0 && it.offered_bytes.is_empty()
+        node.wait_for_report("the confirmation", |report| {
+            report.offered_group_count == 0 && report.offered_bytes.is_empty()
         })
         .await;
         node.run_scrub().await;
@@ -61,12 +63,15 @@ async fn report_includes_a_released_group_until_its_owner_confirms_it() {
     cluster.release_previous_owners();
     holder.start_process();
     let expected = [(GROUP, projection.blocks.len() as u64)];
-    (holder.wait_for_report("the released group", |it| {
-        it.offered_group_count == 0 && it.offered_bytes == expected
-    }))
-    .await;
+    holder
+        .wait_for_report("the released group", |report| {
+            report.offered_group_count == 0 && report.offered_bytes == expected
+        })
+        .await;
     owner.start_process();
-    (holder.wait_for_report("the confirmation", |it| it.offered_bytes.is_empty())).await;
+    holder
+        .wait_for_report("the confirmation", |report| report.offered_bytes.is_empty())
+        .await;
 }
 
 #[tokio::test]
@@ -128,7 +133,9 @@ async fn restore_moved_group(
     if !keeps_checkpoint {
         std::fs::remove_file(holder.config.data_dir.join("checkpoint")).unwrap();
     }
-    (cluster.catalog).update_state(|state| state.map.version.incarnation.0 += 1);
+    cluster
+        .catalog
+        .update_state(|state| state.map.version.incarnation.0 += 1);
     cluster.release_previous_owners();
     holder.start_process();
     holder.wait_for_report("the first report", |_| true).await;

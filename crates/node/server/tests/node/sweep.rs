@@ -1,6 +1,8 @@
 //! What the periodic orphan sweep asks the catalog.
 
 use crate::cluster::*;
+use coravel_protocol::erasure::LostProjections;
+use coravel_protocol::node::{NodeFailure, NodeRequest};
 use coravel_protocol::query::Verdict;
 use coravel_types::GroupId;
 use futures::{StreamExt, stream};
@@ -63,33 +65,81 @@ async fn sweep_omits_only_the_records_before_the_first_that_was_not_live() {
     wait_until("sweeps omit records", || count_passes_and_omissions().1 > 0).await;
 }
 
+/// Returns once a sweep has started and ended.
+async fn wait_for_sweep(node: &Node<'_>) {
+    let get_pass_count = || get_sweep_counts(&node.get_metrics_text())[1];
+    let expected_count = get_pass_count() + 2;
+    wait_until("two sweeps", || get_pass_count() >= expected_count).await;
+}
+
+/// Makes `orphan` dead without an index entry. A live segment that the node does not know keeps the
+/// number of live segments equal to the node's record count.
+fn hide_orphan(cluster: &Cluster, orphan: &Projection) {
+    cluster.catalog.update_state(|state| {
+        let live_verdict = state.verdicts[&orphan.get_id()];
+        let lost = Projection::generate(2, SLOT);
+        state.verdicts.insert(lost.get_id(), live_verdict);
+        state.supersede_segment(orphan.get_id());
+        state.verdicts.insert(orphan.get_id(), Verdict::Dead);
+    });
+}
+
 #[tokio::test]
-async fn unchanged_group_costs_no_verdict_until_its_count_differs() {
+async fn rotation_deletes_an_orphan_beside_an_undetected_loss() {
     let cluster = Cluster::start();
     let node = cluster
         .start_node(0, |config| {
-            config.sweep_interval = Duration::from_millis(100)
+            config.sweep_interval = Duration::from_millis(500)
         })
         .await;
     let [live, orphan] = [node.store_segment(0).await, node.store_segment(1).await];
-    let mut last_verdict = get_sweep_counts(&node.get_metrics_text());
-    wait_until("eight sweeps without a verdict", || {
-        let [count, pass_count] = get_sweep_counts(&node.get_metrics_text());
-        if count != last_verdict[0] {
-            last_verdict = [count, pass_count];
-        }
-        pass_count >= last_verdict[1] + 8
-    })
-    .await;
+    node.wait_until_complete().await;
+    wait_for_sweep(&node).await;
+    hide_orphan(&cluster, &orphan);
+    // With one group, each sweep is a whole rotation.
+    wait_for_sweep(&node).await;
+    assert!(!node.has_projection(&orphan).await);
+    node.assert_stored(&live).await;
+}
 
-    // The index never announces this death.
+#[tokio::test]
+async fn receipt_needs_one_recent_sweep_of_all_records() {
+    let cluster = Cluster::start();
+    let mut node = cluster.start_node(0, |_| {}).await;
+    let [live, orphan] = [node.store_segment(0).await, node.store_segment(1).await];
+    node.wait_until_complete().await;
+    hide_orphan(&cluster, &orphan);
+    let request = NodeRequest::ConfirmSweep { after: None };
+    let reply = node.call_node(GATEWAY, request.clone()).await;
+    assert_eq!(reply, Ok(LostProjections::default()));
+    assert!(!node.find_stored(&orphan).exists());
+    node.assert_stored(&live).await;
+
+    node.stop_process().await;
+    node.start_process();
+    node.wait_until_complete().await;
+    cluster
+        .catalog
+        .update_state(|state| state.are_verdicts_blocked = true);
+    let reply = node.call_node(GATEWAY, request).await;
+    assert_eq!(reply, Ok(LostProjections::default()));
+}
+
+#[tokio::test]
+async fn sweep_that_leaves_a_dead_projection_confirms_no_receipt() {
+    // Behind the fence, the node deletes nothing.
+    let cluster = Cluster::start_without_witnesses();
+    let node = cluster.start_node(0, |_| {}).await;
+    let orphan = node.store_segment(1).await;
     cluster.catalog.update_state(|state| {
         state.supersede_segment(orphan.get_id());
         state.verdicts.insert(orphan.get_id(), Verdict::Dead);
     });
-    wait_until("the orphan is deleted", || {
-        !node.find_stored(&orphan).exists()
-    })
-    .await;
-    node.assert_stored(&live).await;
+    let request = NodeRequest::ConfirmSweep { after: None };
+    let reply = node.call_node::<LostProjections>(GATEWAY, request).await;
+    assert!(
+        matches!(reply, Err(NodeFailure::Unavailable { .. })),
+        "{reply:?}"
+    );
+    assert!(node.find_stored(&orphan).exists());
 }

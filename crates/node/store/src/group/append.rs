@@ -80,7 +80,9 @@ impl Group {
             group.lock_writer(class).await.commit_requests().await;
             Ok(())
         }));
-        (result.await).map_err(|_| io::Error::other("the commit's task was cancelled"))?
+        result
+            .await
+            .map_err(|_| io::Error::other("the commit's task was cancelled"))?
     }
 
     async fn wait_for_more_requests(&self) {
@@ -184,7 +186,11 @@ impl GroupWriter {
         let (class, path) = (self.get_class(), self.group.format_path(name));
         if let Err(error) = file.commit_blocks(class, start, parts, path).await {
             self.log.open_extent = None;
-            self.record_entries(locations.iter().map(|(_, it)| Entry::Dead(it.span)));
+            self.record_entries(
+                locations
+                    .iter()
+                    .map(|(_, location)| Entry::Dead(location.span)),
+            );
             // The records may be readable and not durable, so a recovery should not adopt them.
             self.try_write_index().await;
             return Err(error.into());
@@ -252,7 +258,9 @@ impl GroupWriter {
             .await;
         let file = result.inspect_err(|_| self.log.has_directory = false)?;
         group.update_view(|view| view.extents.insert(sequence, name));
-        (volume.extent_files).insert_file((group.id, sequence), file.clone());
+        volume
+            .extent_files
+            .insert_file((group.id, sequence), file.clone());
         self.sync_group_directory().await?;
         self.log.open_extent = Some(OpenExtent {
             allocated_end: 0,
@@ -300,7 +308,7 @@ impl GroupWriter {
         if self
             .log
             .open_extent
-            .is_none_or(|it| it.allocated_end <= offset)
+            .is_none_or(|extent| extent.allocated_end <= offset)
         {
             return;
         }

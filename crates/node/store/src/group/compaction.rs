@@ -46,7 +46,10 @@ impl Group {
             writer.measure_extents().await
         };
         for (sequence, usage) in self.run_exclusively(CLASS, measure).await? {
-            let min_unused_bytes = (self.volume.limits.min_hole_size)
+            let min_unused_bytes = self
+                .volume
+                .limits
+                .min_hole_size
                 .max((usage.needed_bytes + usage.unused_bytes) / UNUSED_DIVISOR);
             let mut frees_all = is_space_low;
             if usage.needed_bytes > 0 && usage.unused_bytes >= min_unused_bytes {
@@ -68,7 +71,8 @@ impl Group {
 
     /// A damaged record stays, and holds the extent until a repair replaces it.
     async fn compact_extent(self: &Arc<Self>, sequence: u32) -> Result<(), StoreError> {
-        let is_movable = |it: &Location| it.span.get_sequence() == sequence && !it.is_damaged;
+        let is_movable =
+            |location: &Location| location.span.get_sequence() == sequence && !location.is_damaged;
         if self
             .view
             .read()
@@ -89,7 +93,11 @@ impl Group {
         sources.retain(|(_, location)| is_movable(location));
         let (mut copies, mut size) = (Vec::new(), 0);
         for (segment, Location { span, .. }) in sources {
-            copies.extend(self.copy_record(segment, span).await?.map(|it| (span, it)));
+            copies.extend(
+                self.copy_record(segment, span)
+                    .await?
+                    .map(|record| (span, record)),
+            );
             size += span.get_size();
             if size >= self.volume.limits.step_size {
                 self.move_records(std::mem::take(&mut copies)).await?;
@@ -130,12 +138,12 @@ impl Group {
         let append = async move |mut writer: GroupWriter| {
             let is_current = |(span, record): &(Span, Record)| {
                 let location = writer.group.get_location(record.prefix.segment);
-                location.is_some_and(|it| it.span == *span && !it.is_damaged)
+                location.is_some_and(|location| location.span == *span && !location.is_damaged)
             };
             let records = copies
                 .into_iter()
                 .filter(is_current)
-                .map(|it| it.1)
+                .map(|copy| copy.1)
                 .collect();
             writer.write_records(records).await
         };
@@ -153,8 +161,10 @@ impl GroupWriter {
         };
         let mut usages = BTreeMap::new();
         for (sequence, name) in extents {
-            let metadata =
-                (group.volume.disk).get_metadata(self.get_class(), group.format_path(name));
+            let metadata = group
+                .volume
+                .disk
+                .get_metadata(self.get_class(), group.format_path(name));
             let Some(metadata) = allow_absence(metadata.await)? else {
                 continue;
             };
@@ -168,7 +178,9 @@ impl GroupWriter {
             let needed_bytes = live.get(&sequence).unwrap_or(&0)
                 + quarantined.map(|span| span.get_size()).sum::<u64>();
             // Some file systems count their own metadata and parity as allocated.
-            let unused_bytes = (metadata.allocated_size.min(metadata.size))
+            let unused_bytes = metadata
+                .allocated_size
+                .min(metadata.size)
                 .saturating_sub(needed_bytes + preallocated_bytes);
             usages.insert(
                 sequence,

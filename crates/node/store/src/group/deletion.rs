@@ -72,7 +72,7 @@ mod tests {
             store.load_group(create_id(0).group).await.unwrap(),
             WorkClass::Upload,
         );
-        let records = (0..100).map(|it| Record::copy_from_payload(create_id(it), &[1]));
+        let records = (0..100).map(|index| Record::copy_from_payload(create_id(index), &[1]));
         let append = group.append_records(records.collect(), ExistingCopy::Keep, class);
         append.await.unwrap();
         device.set_capacity(0);

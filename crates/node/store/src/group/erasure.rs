@@ -135,7 +135,9 @@ impl GroupWriter {
                 break;
             }
         }
-        let extent = allow_absence(self.group.open_extent(self.get_class(), sequence).await)?;
+        let class = self.get_class();
+        self.group.close_detached_extent(class, sequence).await;
+        let extent = allow_absence(self.group.open_extent(class, sequence).await)?;
         let mut step = ErasureStep {
             last_span: spans[spans.len() - 1],
             media_error: None,
@@ -227,12 +229,18 @@ impl GroupWriter {
             Holes::All => BLOCK_SIZE,
         };
         let (mut start, mut has_changed) = (0, false);
-        for used in (needed.iter().map(|span| span.get_range())).chain(std::iter::once(end..end)) {
+        for used in needed
+            .iter()
+            .map(|span| span.get_range())
+            .chain(std::iter::once(end..end))
+        {
             let gap = start..used.start.min(end);
             start = start.max(used.end);
             let next_index = erased.partition_point(|span| span.get_range().start < gap.start);
             let is_selected = erased.is_empty()
-                || (erased.get(next_index)).is_some_and(|span| span.get_range().start < gap.end);
+                || erased
+                    .get(next_index)
+                    .is_some_and(|span| span.get_range().start < gap.end);
             if is_selected && gap.end.saturating_sub(gap.start) >= min_size {
                 file.punch_hole(self.get_class(), gap).await?;
                 has_changed = true;
@@ -250,7 +258,7 @@ impl GroupWriter {
         let view = self.group.view.read();
         let live = view
             .locations
-            .list_locations(|it| bounds.contains(&it.span));
+            .list_locations(|location| bounds.contains(&location.span));
         let mut spans: Vec<_> = [&log.dead, &log.unindexed_dead, &log.quarantined]
             .into_iter()
             .flat_map(|spans| spans.range(bounds.clone()).copied())

@@ -25,7 +25,8 @@ impl Group {
         if self.log.try_lock().is_ok_and(|log| log.is_indexed()) {
             return Ok(());
         }
-        (self.run_exclusively(class, async |mut writer| writer.write_index().await)).await
+        self.run_exclusively(class, async |mut writer| writer.write_index().await)
+            .await
     }
 
     /// Returns the segments of the live records, in the order of the disk.
@@ -33,7 +34,8 @@ impl Group {
         self: &Arc<Self>,
         class: WorkClass,
     ) -> Result<Vec<(SegmentId, Location)>, StoreError> {
-        (self.run_exclusively(class, async |mut writer| writer.list_records().await)).await
+        self.run_exclusively(class, async |mut writer| writer.list_records().await)
+            .await
     }
 
     /// Returns the live records from `start` on, in the order of the disk. It needs no I/O if
@@ -48,7 +50,8 @@ impl Group {
             if start != end {
                 let records = writer.list_records().await?.into_iter();
                 segments.extend(
-                    (records.map(|(segment, location)| (segment, location.span.get_start())))
+                    records
+                        .map(|(segment, location)| (segment, location.span.get_start()))
                         .filter(|(_, position)| *position >= start || start > end),
                 );
             }
@@ -100,7 +103,10 @@ impl GroupWriter {
         (log.index_end, log.has_rejected_index) = (Some(end), false);
         log.unindexed_entries = Vec::new();
         let indexed_bytes = std::mem::take(&mut log.unindexed_bytes);
-        (self.group.volume.unindexed_bytes).fetch_sub(indexed_bytes, Relaxed);
+        self.group
+            .volume
+            .unindexed_bytes
+            .fetch_sub(indexed_bytes, Relaxed);
         log.permit_erasure();
         Ok(())
     }
@@ -131,7 +137,8 @@ impl GroupWriter {
     async fn rewrite_index(&mut self) -> Result<u64, StoreError> {
         let records = self.list_records().await?.into_iter();
         let (group, log, class) = (&self.group, &self.log, self.get_class());
-        let entries: Vec<_> = (records.map(|(segment, location)| Entry::Put(segment, location)))
+        let entries: Vec<_> = records
+            .map(|(segment, location)| Entry::Put(segment, location))
             .chain(
                 log.dead
                     .union(&log.unindexed_dead)
@@ -148,7 +155,8 @@ impl GroupWriter {
             let file = disk.create_file(class, &temporary_path).await?;
             file.write_blocks(self.get_class(), 0, vec![frame]).await?;
             file.sync_data(self.get_class()).await?;
-            (disk.rename(class, &temporary_path, group.format_path(INDEX_NAME))).await
+            disk.rename(class, &temporary_path, group.format_path(INDEX_NAME))
+                .await
         };
         if let Err(error) = replace_index.await {
             // The next rewrite tries again.
@@ -181,7 +189,9 @@ impl GroupWriter {
         let (volume, path) = (&self.group.volume, self.group.format_path(INDEX_NAME));
         let read = || volume.disk.read_file(self.get_class(), &path);
         let file = allow_absence(volume.directory.allow_bad_sector(read).await)?.flatten();
-        Ok(file.map_or_else(IndexContents::default, |it| parse_index(self.group.id, &it)))
+        Ok(file.map_or_else(IndexContents::default, |bytes| {
+            parse_index(self.group.id, &bytes)
+        }))
     }
 
     /// The view decides what is live. The index only supplies the IDs.
@@ -221,7 +231,9 @@ impl GroupWriter {
         tracing::warn!(group = %group.id, "the index is damaged; reading the records' prefixes");
         self.log.index_end = None;
         let is_unlisted = |location: &Location| {
-            (records.binary_search_by_key(location, |record| record.1)).is_err()
+            records
+                .binary_search_by_key(location, |record| record.1)
+                .is_err()
         };
         let unlisted = group.view.read().locations.list_locations(is_unlisted);
         let mut nameless = BTreeSet::new();
@@ -229,7 +241,9 @@ impl GroupWriter {
             match self.read_segment_id(location.span).await? {
                 Some(segment) if group.get_location(segment) == Some(location) => {
                     records.push((segment, location));
-                    (self.log.unindexed_entries).push(Entry::Put(segment, location));
+                    self.log
+                        .unindexed_entries
+                        .push(Entry::Put(segment, location));
                 }
                 _ => drop(nameless.insert(location.span)),
             }
@@ -248,7 +262,9 @@ impl GroupWriter {
         let (class, offset) = (self.get_class(), span.get_range().start);
         let read_prefix = async {
             let (name, file) = self.group.open_extent(class, span.get_sequence()).await?;
-            let bytes = (file.read_range(class, offset..offset + PREFIX_SIZE as u64)).await?;
+            let bytes = file
+                .read_range(class, offset..offset + PREFIX_SIZE as u64)
+                .await?;
             Ok::<_, StoreError>(Prefix::parse(&bytes, name, offset))
         };
         match read_prefix.await {

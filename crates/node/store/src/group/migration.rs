@@ -50,7 +50,7 @@ impl Group {
             .volume
             .disk
             .get_metadata(class, format_format1_path(segment));
-        let metadata = allow_absence(lookup.await)?.filter(|it| !it.is_directory);
+        let metadata = allow_absence(lookup.await)?.filter(|metadata| !metadata.is_directory);
         Ok(metadata.map(|metadata| Format1File {
             size: metadata.size,
             is_damaged: metadata.mode & DAMAGE_MODE != 0
@@ -92,8 +92,8 @@ impl Group {
             .list_directory(class, format_format1_directory(self.id));
         let entries = allow_absence(listing.await)?.into_iter().flatten();
         Ok(entries
-            .filter(|it| !it.is_directory)
-            .map(|it| it.name)
+            .filter(|entry| !entry.is_directory)
+            .map(|entry| entry.name)
             .collect())
     }
 
@@ -140,7 +140,8 @@ impl Group {
     }
 
     fn has_intact_record(&self, segment: SegmentId) -> bool {
-        self.get_location(segment).is_some_and(|it| !it.is_damaged)
+        self.get_location(segment)
+            .is_some_and(|location| !location.is_damaged)
     }
 
     /// A damaged file is copied as it is, up to the size of the largest record.
@@ -183,11 +184,11 @@ impl GroupWriter {
             record.prefix.is_damaged |= file.is_damaged;
             let existing = group.get_location(segment);
             // Two damaged copies may have different intact blocks, so both await the repair.
-            if record.prefix.is_damaged && existing.is_some_and(|it| it.is_damaged) {
+            if record.prefix.is_damaged && existing.is_some_and(|location| location.is_damaged) {
                 continue;
             }
             segments.push(segment);
-            if existing.is_none_or(|it| it.is_damaged) {
+            if existing.is_none_or(|location| location.is_damaged) {
                 damaged.extend(record.prefix.is_damaged.then_some(segment));
                 records.push(record);
             }
@@ -227,7 +228,10 @@ impl GroupWriter {
         }
         // This also covers a removal whose sync did not start.
         let directory = format_format1_directory(group.id);
-        (group.volume.sync_directory(self.get_class(), &directory)).await?;
+        group
+            .volume
+            .sync_directory(self.get_class(), &directory)
+            .await?;
         Ok(removed)
     }
 

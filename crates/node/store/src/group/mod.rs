@@ -215,10 +215,6 @@ impl Group {
         }
     }
 
-    pub fn get_record_count(&self) -> usize {
-        self.view.read().locations.get_record_count()
-    }
-
     pub fn is_loaded(&self) -> bool {
         self.recovery.initialized()
     }
@@ -251,13 +247,32 @@ impl Group {
         if let Some(file) = cache.get_file(key) {
             return Ok((name, file));
         }
-        let file = (self.volume.disk.open_file(class, self.format_path(name))).await?;
+        let file = self
+            .volume
+            .disk
+            .open_file(class, self.format_path(name))
+            .await?;
         cache.insert_file(key, file.clone());
         // An open file would hold the space of an extent that was removed meanwhile.
         if find_name().is_none() {
             cache.remove_file(key);
         }
         Ok((name, file))
+    }
+
+    /// Makes `open_extent` use the extent's name again unless that still names the open file, which
+    /// stays readable after another program has deleted or replaced it.
+    pub async fn close_detached_extent(&self, class: WorkClass, sequence: u32) {
+        let (cache, key) = (&self.volume.extent_files, (self.id, sequence));
+        let name = self.view.read().extents.get(&sequence).copied();
+        if let Some((name, file)) = name.zip(cache.get_file(key))
+            && file
+                .check_name(class, self.format_path(name))
+                .await
+                .is_err()
+        {
+            cache.remove_file(key);
+        }
     }
 
     fn format_path(&self, name: impl std::fmt::Display) -> String {
@@ -301,7 +316,9 @@ impl Group {
         let task = async move {
             let writer = group.lock_writer(class).await;
             group.volume.check_not_failed()?;
-            (change(writer).await).map_err(|error| group.volume.record_error(error))
+            change(writer)
+                .await
+                .map_err(|error| group.volume.record_error(error))
         };
         self.volume.spawn_task(task).await
     }
@@ -316,10 +333,13 @@ impl View {
 impl Log {
     fn apply_entry(&mut self, locations: &mut LocationTable, entry: Entry) {
         let dead_span = match entry {
-            Entry::Put(segment, location) => (locations.set_location(segment, Some(location)))
+            Entry::Put(segment, location) => locations
+                .set_location(segment, Some(location))
                 .map(|previous| previous.span)
                 .filter(|span| *span != location.span),
-            Entry::Delete(segment) => locations.set_location(segment, None).map(|it| it.span),
+            Entry::Delete(segment) => locations
+                .set_location(segment, None)
+                .map(|location| location.span),
             Entry::Dead(span) => {
                 self.quarantined.remove(&span);
                 Some(span)
@@ -354,7 +374,10 @@ impl GroupWriter {
     /// Returns the class of the next request: the writer inherits that of a waiting append.
     fn get_class(&self) -> WorkClass {
         let appends = self.group.appends.lock();
-        (appends.iter().map(|request| request.class)).fold(self.class, WorkClass::min)
+        appends
+            .iter()
+            .map(|request| request.class)
+            .fold(self.class, WorkClass::min)
     }
 
     fn record_entries(&mut self, entries: impl IntoIterator<Item = Entry>) {
@@ -372,6 +395,9 @@ impl GroupWriter {
 
     async fn sync_group_directory(&self) -> Result<(), StoreError> {
         let path = format_group_directory(self.group.id);
-        (self.group.volume.sync_directory(self.get_class(), &path)).await
+        self.group
+            .volume
+            .sync_directory(self.get_class(), &path)
+            .await
     }
 }

@@ -85,7 +85,9 @@ impl GroupWriter {
         for span in self.log.quarantined.clone() {
             if !matches!(self.rescan_span(span).await, Ok(true)) {
                 let now = Instant::now();
-                return (self.group).update_view(|view| view.unreadable_since = Some(now));
+                return self
+                    .group
+                    .update_view(|view| view.unreadable_since = Some(now));
             }
         }
     }
@@ -98,7 +100,9 @@ impl GroupWriter {
             return Ok(true);
         };
         let mut scanner = ExtentScanner::new(&group, file, name, class, Position::default());
-        let findings = (scanner.scan_extent(span.get_range(), &BTreeSet::new())).await?;
+        let findings = scanner
+            .scan_extent(span.get_range(), &BTreeSet::new())
+            .await?;
         let mut is_finished = !scanner.has_bad_sector;
         for (span, finding) in findings {
             if let Finding::Record {

@@ -56,20 +56,30 @@ impl GroupWriter {
             group.volume.damage.push_group(group.id);
         }
         let format1_bytes = expected_bytes.saturating_sub(locations.get_record_bytes());
-        (group.volume.unindexed_bytes).fetch_add(log.unindexed_bytes, Relaxed);
+        group
+            .volume
+            .unindexed_bytes
+            .fetch_add(log.unindexed_bytes, Relaxed);
         let has_quarantine = !log.quarantined.is_empty();
         recovery.locations.merge_changes();
         group.update_view(|view| {
             view.has_quarantine = has_quarantine;
             view.locations = recovery.locations;
-            view.extents = (recovery.extents.into_iter().map(|(key, it)| (key, it.0))).collect();
+            view.extents = recovery
+                .extents
+                .into_iter()
+                .map(|(key, extent)| (key, extent.0))
+                .collect();
             view.other_bytes = if has_format1_files { format1_bytes } else { 0 };
         });
         *self.log = recovery.log;
         self.check_quarantine().await;
         // The last process may have ended between a mark and the checkpoint of the lower watermark.
         for segment in recovery.marked_segments {
-            if group.get_location(segment).is_some_and(|it| it.is_damaged) {
+            if group
+                .get_location(segment)
+                .is_some_and(|location| location.is_damaged)
+            {
                 group.volume.damage.push_segment(segment);
             }
         }
@@ -226,8 +236,10 @@ impl Recovery {
         }
         // The invalid frame may be an acknowledged deletion with a flipped bit, whose record has
         // been erased. So only what stays true is kept: which spans are dead or damaged.
-        let damaged = self.locations.list_locations(|it| it.is_damaged);
-        self.damaged_spans = damaged.into_iter().map(|it| it.span).collect();
+        let damaged = self
+            .locations
+            .list_locations(|location| location.is_damaged);
+        self.damaged_spans = damaged.into_iter().map(|location| location.span).collect();
         self.may_lack_records = self.locations.get_record_count() > 0;
         self.locations = LocationTable::default();
         self.log.quarantined.clear();
@@ -238,7 +250,8 @@ impl Recovery {
     fn mark_truncated_records(&mut self) {
         let is_truncated = |location: &Location| {
             let extent = self.extents.get(&location.span.get_sequence());
-            !location.is_damaged && extent.is_none_or(|it| it.1 < location.span.get_range().end)
+            !location.is_damaged
+                && extent.is_none_or(|extent| extent.1 < location.span.get_range().end)
         };
         let mark_damaged = |location| {
             Some(Location {

@@ -55,12 +55,16 @@ impl GroupWriter {
         let (group, class) = (&self.group, self.get_class());
         let (name, file) = group.open_extent(class, span.get_sequence()).await?;
         let mut scanner = ExtentScanner::new(group, file, name, class, Position::default());
-        (scanner.scan_extent(span.get_range(), &BTreeSet::new())).await?;
+        scanner
+            .scan_extent(span.get_range(), &BTreeSet::new())
+            .await?;
         group.volume.check_not_failed()?;
         if !scanner.needs_sync {
             return Err(io::Error::from(Errno::IO).into());
         }
-        (scanner.write_error).map_or(Ok(()), |error| Err(error.into()))
+        scanner
+            .write_error
+            .map_or(Ok(()), |error| Err(error.into()))
     }
 }
 
@@ -111,7 +115,7 @@ impl<'a> ExtentScanner<'a> {
                 };
                 offset = offset.max(data.start - data.start % BLOCK_SIZE);
                 data_end = data.end.min(range.end).max(offset + 1);
-            } else if let Some((span, finding)) = self.examine_block(offset, data_end).await? {
+            } else if let Some((span, finding)) = self.verify_block(offset, data_end).await? {
                 offset = span.get_range().end;
                 if let (Finding::Garbage, Some((last, Finding::Garbage))) =
                     (&finding, findings.last_mut())
@@ -193,14 +197,16 @@ impl<'a> ExtentScanner<'a> {
     }
 
     /// Returns `None` for a block of zeros.
-    async fn examine_block(
+    async fn verify_block(
         &mut self,
         offset: u64,
         data_end: u64,
     ) -> Result<Option<(Span, Finding)>, StoreError> {
         let range = offset..offset + BLOCK_SIZE;
         let block = self.read_range(range.clone(), data_end).await?;
-        let prefix = (block.as_ref()).and_then(|block| Prefix::parse(block, self.name, offset));
+        let prefix = block
+            .as_ref()
+            .and_then(|block| Prefix::parse(block, self.name, offset));
         let Some((prefix, span)) = prefix else {
             let is_garbage = block.is_none_or(|block| !is_zero(&block));
             let span = Span::new(self.name.sequence, range).filter(|_| is_garbage);
@@ -208,7 +214,7 @@ impl<'a> ExtentScanner<'a> {
         };
         let record = self.read_range(span.get_range(), data_end).await?;
         let is_readable = record.is_some();
-        let record = record.filter(|it| prefix.verify_payload(it).is_ok());
+        let record = record.filter(|record| prefix.verify_payload(record).is_ok());
         let finding = Finding::Record {
             segment: prefix.segment,
             is_intact: record.is_some() && !prefix.is_damaged,

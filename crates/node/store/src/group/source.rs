@@ -268,7 +268,9 @@ impl Group {
                 }
                 // The migration makes this mark durable.
                 (None, None) => drop(
-                    (writer.group).update_view(|view| view.damaged_format1_files.insert(segment)),
+                    writer
+                        .group
+                        .update_view(|view| view.damaged_format1_files.insert(segment)),
                 ),
                 _ => {}
             }

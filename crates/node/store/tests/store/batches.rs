@@ -10,9 +10,14 @@ async fn batch_yields_items_in_order_with_an_error_per_item() {
     let fixture = Fixture::new().await;
     let projections = [3, 1, 4, 2].map(|counter| Projection::generate(counter, 100_000, 1));
     let absent = projections[2].get_id();
-    let stored = projections.iter().rev().filter(|it| it.get_id() != absent);
-    let records = stored.map(|it| it.build_record(&fixture.store).unwrap());
-    let append = (fixture.store).append_batch(GROUP, records.collect(), WorkClass::Repair);
+    let stored = projections
+        .iter()
+        .rev()
+        .filter(|projection| projection.get_id() != absent);
+    let records = stored.map(|projection| projection.build_record(&fixture.store).unwrap());
+    let append = fixture
+        .store
+        .append_batch(GROUP, records.collect(), WorkClass::Repair);
     append.await.unwrap();
 
     let items = projections.each_ref().map(|projection| BatchItem {
@@ -63,7 +68,9 @@ async fn only_a_whole_record_with_the_catalogs_digest_is_verified() {
     }
 
     let records = vec![projection.build_record(&fixture.store).unwrap()];
-    let append = (fixture.store).append_batch(GroupId(0), records, WorkClass::Repair);
+    let append = fixture
+        .store
+        .append_batch(GroupId(0), records, WorkClass::Repair);
     assert!(matches!(
         append.await,
         Err(StoreError::InvalidArgument { .. })
@@ -80,21 +87,21 @@ async fn batch_takes_one_seek_one_sync_and_one_read_in_any_order() {
     let mut projections: Vec<_> = (0..40).map(generate).collect();
     let records = projections
         .iter()
-        .map(|it| it.build_record(&store).unwrap());
+        .map(|projection| projection.build_record(&store).unwrap());
     let earlier = node.device.get_counters();
-    (store
+    store
         .append_batch(GROUP, records.collect(), WorkClass::Repair)
-        .await)
+        .await
         .unwrap();
     let counters = node.device.get_counters();
     assert!(counters.seek_count <= earlier.seek_count + 1);
     assert_eq!(counters.flush_count, earlier.flush_count + 1);
 
     projections.reverse();
-    let items: Vec<_> = (projections
+    let items: Vec<_> = projections
         .iter()
-        .map(|it| BatchItem::from_segment(it.get_descriptor())))
-    .collect();
+        .map(|projection| BatchItem::from_segment(projection.get_descriptor()))
+        .collect();
     for (read_ahead_size, expected_count) in [(16 << 20, 1), (1 << 20, 4), (0, 80)] {
         let earlier_count = node.device.get_counters().read_count;
         let mut batch = store.read_batch(&items, WorkClass::Read, read_ahead_size);
@@ -117,12 +124,14 @@ async fn concurrent_uploads_share_a_sync() {
     node.config.limits = StoreLimits::default();
     let store = node.reopen_store().await;
     let projections: Vec<_> = (0..50)
-        .map(|it| Projection::generate(it, 1000, 1))
+        .map(|index| Projection::generate(index, 1000, 1))
         .collect();
     projections[0].upload_to(&store).await.unwrap();
     node.device.set_timing(Some(DeviceTiming::SPINNING_DISK));
     let earlier_count = node.device.get_counters().flush_count;
-    let uploads = projections[1..].iter().map(|it| it.upload_to(&store));
+    let uploads = projections[1..]
+        .iter()
+        .map(|projection| projection.upload_to(&store));
     futures::future::try_join_all(uploads).await.unwrap();
     assert!(node.device.get_counters().flush_count <= earlier_count + 2);
 }
@@ -136,11 +145,12 @@ async fn unreadable_block_fails_only_its_own_stripes_of_a_batch() {
         projection.upload_to(&store).await.unwrap();
     }
     let (path, offset) = node.locate_record(&projections[1]).await;
-    (node
-        .device
-        .set_unreadable(path, offset + 40_000..offset + 40_001))
-    .unwrap();
-    let items = (projections.each_ref()).map(|it| BatchItem::from_segment(it.get_descriptor()));
+    node.device
+        .set_unreadable(path, offset + 40_000..offset + 40_001)
+        .unwrap();
+    let items = projections
+        .each_ref()
+        .map(|projection| BatchItem::from_segment(projection.get_descriptor()));
     let mut batch = store.read_batch(&items, WorkClass::Repair, 1 << 20);
     for (index, projection) in projections.iter().enumerate() {
         let reader = batch.open_next().await.unwrap().unwrap();

@@ -43,11 +43,13 @@ impl History<'_> {
         let (mut store, mut boot_change) = (None, 0);
         for (index, operation) in self.operations.iter().enumerate() {
             let describe = |violation| format!("at step {index}, {operation:?}: {violation}");
-            while store.as_ref().is_none_or(|it| has_stopped(&node, it)) {
+            while store.as_ref().is_none_or(|store| has_stopped(&node, store)) {
                 // After a failed sync the simulated disk serves bytes that will never be durable,
                 // which direct I/O does not. So the process then restarts only with the machine.
                 let changes = boot_change..node.device.get_change_count() - first_change;
-                let has_failed_sync = (self.faults.iter())
+                let has_failed_sync = self
+                    .faults
+                    .iter()
                     .any(|(fault, change)| *fault != Fault::Crash && changes.contains(change));
                 if has_failed_sync || random.random_bool(0.6) {
                     node.device.lose_power();
@@ -56,7 +58,10 @@ impl History<'_> {
                 let earlier_count = node.device.get_change_count() - first_change;
                 let result = node.try_reopen_store().await;
                 let changes = earlier_count..node.device.get_change_count() - first_change;
-                let has_fault = self.faults.iter().any(|(_, it)| changes.contains(it));
+                let has_fault = self
+                    .faults
+                    .iter()
+                    .any(|(_, change_index)| changes.contains(change_index));
                 if let (Err(error), false) = (&result, has_fault) {
                     return Err(describe(format!("the store does not open: {error}")));
                 }

@@ -49,9 +49,9 @@ async fn deleted_directory_fails_the_disk_and_gets_a_new_incarnation() {
     assert_eq!(fixture.store.get_disk_incarnation(), incarnation);
     fixture.store.probe_write().await.unwrap();
     // The next upload finds the extent open.
-    (Projection::generate(2, 0, 1)
+    Projection::generate(2, 0, 1)
         .upload_to(&fixture.store)
-        .await)
+        .await
         .unwrap();
 
     fs::remove_dir_all(&fixture.config.data_dir).unwrap();

@@ -8,7 +8,7 @@ use coravel_store::{Presence, StoreError};
 async fn record_that_counts_as_stored_after_a_failed_sync_survives_a_power_loss() {
     let projections = [0, 1, 2].map(|counter| Projection::generate(counter, 50_000, 1));
     // Consecutive errors also fail the index write that follows a failed commit.
-    for (seed, skipped_count) in (0..20).flat_map(|seed| (0..20).map(move |it| (seed, it))) {
+    for (seed, skipped_count) in (0..20).flat_map(|seed| (0..20).map(move |count| (seed, count))) {
         let mut node = SimulatedStore::new(seed);
         let store = node.reopen_store().await;
         store.bind_slot(projections[0].header.slot).await.unwrap();

@@ -36,9 +36,14 @@ async fn delete_some(
     projections: Vec<Projection>,
     is_deleted: impl Fn(usize) -> bool,
 ) -> Vec<Projection> {
-    let (deleted, kept): (Vec<_>, Vec<_>) =
-        (projections.into_iter().enumerate()).partition(|(index, _)| is_deleted(*index));
-    let segments = deleted.iter().map(|(_, it)| it.get_id()).collect();
+    let (deleted, kept): (Vec<_>, Vec<_>) = projections
+        .into_iter()
+        .enumerate()
+        .partition(|(index, _)| is_deleted(*index));
+    let segments = deleted
+        .iter()
+        .map(|(_, projection)| projection.get_id())
+        .collect();
     let deleted_count = store.delete_projections(segments).await.unwrap();
     assert_eq!(deleted_count, deleted.len() as u64);
     kept.into_iter().map(|(_, projection)| projection).collect()
@@ -60,7 +65,9 @@ async fn corrupt_block_at_any_offset_costs_one_record_in_a_rebuild_and_a_compact
             let mut node = original.fork_store(distance);
             let position = offset + distance;
             if is_unreadable {
-                (node.device.set_unreadable(&path, position..position + 1)).unwrap();
+                node.device
+                    .set_unreadable(&path, position..position + 1)
+                    .unwrap();
             } else {
                 node.device.corrupt_byte(&path, position).unwrap();
             }
@@ -119,7 +126,9 @@ async fn corrupt_index_loses_nothing_before_or_after_the_start() {
             let mut store = node.reopen_store().await;
             assert_readable(&store, &kept).await;
             if is_unreadable {
-                (node.device.set_unreadable(INDEX_PATH, offset..offset + 1)).unwrap();
+                node.device
+                    .set_unreadable(INDEX_PATH, offset..offset + 1)
+                    .unwrap();
             } else {
                 node.device.corrupt_byte(INDEX_PATH, offset).unwrap();
             }
@@ -402,7 +411,9 @@ async fn unwritable_sector_stops_neither_other_erasures_nor_compaction() {
     let kept = delete_some(&store, projections, |index| index % 2 == 0).await;
     store.reclaim_space().await.unwrap_err();
     let extent = &read_all_files(&node.device).await[&path];
-    let prefixes = extent.chunks(4096).filter(|it| it.starts_with(b"CORAVELE"));
+    let prefixes = extent
+        .chunks(4096)
+        .filter(|block| block.starts_with(b"CORAVELE"));
     assert_eq!(prefixes.count(), 1);
 
     node.device.set_unwritable(&path, 0..0).unwrap();

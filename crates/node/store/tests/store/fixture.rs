@@ -112,9 +112,8 @@ impl SimulatedStore {
                 disk.create_directory(CLASS, Path::new(&path).parent().unwrap())
                     .await,
             );
-            (disk
-                .replace_file(CLASS, &path, &projection.encode_payload())
-                .await)
+            disk.replace_file(CLASS, &path, &projection.encode_payload())
+                .await
                 .unwrap();
         }
         disk.sync_directory(CLASS, "projections").await.unwrap();
@@ -234,7 +233,7 @@ impl Projection {
         let header = self.header.to_bytes();
         let mut bytes = [&b"CORAVELP\0\x01"[..], &header].concat();
         bytes.extend(self.digests.0.iter().flat_map(|digest| digest.0));
-        for (index, range) in (self.header.geometry).locate_blocks(SLOT, self.get_stripes()) {
+        for (index, range) in self.header.geometry.locate_blocks(SLOT, self.get_stripes()) {
             let index = (index as u32).to_be_bytes();
             bytes.extend(compute_checksum(&[&header, &index, &self.blocks[range]]));
         }
@@ -304,7 +303,9 @@ impl Projection {
 
     pub async fn restore_to(&self, store: &ProjectionStore) -> Result<(), StoreError> {
         let records = vec![self.build_record(store)?];
-        (store.append_batch(self.get_id().group, records, WorkClass::Repair)).await
+        store
+            .append_batch(self.get_id().group, records, WorkClass::Repair)
+            .await
     }
 
     /// Reads the whole projection, and panics if a successful read has other bytes.

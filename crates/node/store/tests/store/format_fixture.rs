@@ -56,8 +56,14 @@ async fn write_fixture() {
     for projection in [&indexed, &erased, &deleted, &damaged] {
         projection.upload_to(&store).await.unwrap();
     }
-    (store.erase_projections(vec![erased.get_id()]).await).unwrap();
-    (store.delete_projections(vec![deleted.get_id()]).await).unwrap();
+    store
+        .erase_projections(vec![erased.get_id()])
+        .await
+        .unwrap();
+    store
+        .delete_projections(vec![deleted.get_id()])
+        .await
+        .unwrap();
     let (path, offset) = node.locate_record(&damaged).await;
     node.device.corrupt_byte(path, offset + 1000).unwrap();
     damaged.read_from(&store).await.unwrap_err();

@@ -1,6 +1,7 @@
 mod batches;
 mod crashes;
 mod data_directory;
+mod detached_extents;
 mod erasure;
 mod failed_syncs;
 mod faults;

@@ -8,7 +8,7 @@ const CLASS: WorkClass = WorkClass::Read;
 
 fn generate_projections(count: u32) -> Vec<Projection> {
     (0..count)
-        .map(|it| Projection::generate(it, 50_000, it.into()))
+        .map(|index| Projection::generate(index, 50_000, index.into()))
         .collect()
 }
 
@@ -22,9 +22,8 @@ async fn migration_keeps_the_incarnation_and_stores_records_in_the_given_order()
     let mut node = SimulatedStore::with_format1(1, &projections).await;
     let disk = node.device.open_disk();
     for name in ["temporary-0-0", "notes"] {
-        (disk
-            .create_file(CLASS, format!("projections/001a/{name}"))
-            .await)
+        disk.create_file(CLASS, format!("projections/001a/{name}"))
+            .await
             .unwrap();
     }
     assert_eq!(read_identity_version(&node).await, 1);
@@ -52,7 +51,7 @@ async fn migration_keeps_the_incarnation_and_stores_records_in_the_given_order()
     assert_eq!(store.list_unmigrated_groups(), []);
     let files = read_all_files(&node.device).await.into_keys();
     let remaining: Vec<_> = files
-        .filter(|it| it.starts_with("projections/001a/"))
+        .filter(|path| path.starts_with("projections/001a/"))
         .collect();
     assert_eq!(remaining, ["projections/001a/notes"]);
     let store = node.reopen_store().await;

@@ -95,7 +95,9 @@ impl Model {
             Operation::Concurrently(operations) => operations,
             single => std::slice::from_ref(single),
         };
-        let calls = operations.iter().map(|it| self.call_store(store, it));
+        let calls = operations
+            .iter()
+            .map(|operation| self.call_store(store, operation));
         let results = futures::future::join_all(calls).await;
         for (operation, result) in operations.iter().zip(&results) {
             let (indexes, outcome) = match operation {
@@ -124,17 +126,22 @@ impl Model {
         operation: &Operation,
     ) -> Result<(), StoreError> {
         let list_ids = |indexes: &[usize]| -> Vec<SegmentId> {
-            (indexes.iter().map(|&it| self.projections[it].get_id())).collect()
+            indexes
+                .iter()
+                .map(|&index| self.projections[index].get_id())
+                .collect()
         };
         let get_group = |indexes: &[usize]| GROUPS[indexes.first().unwrap_or(&0) % 2];
         match operation {
             Operation::Upload(index) => self.projections[*index].upload_to(store).await,
             Operation::Repair(indexes) => {
-                let records = (indexes
+                let records = indexes
                     .iter()
-                    .map(|&it| self.projections[it].build_record(store)))
-                .collect::<Result<_, _>>()?;
-                (store.append_batch(get_group(indexes), records, WorkClass::Repair)).await
+                    .map(|&index| self.projections[index].build_record(store))
+                    .collect::<Result<_, _>>()?;
+                store
+                    .append_batch(get_group(indexes), records, WorkClass::Repair)
+                    .await
             }
             Operation::Delete(indexes) => {
                 store.delete_projections(list_ids(indexes)).await.map(drop)
@@ -143,7 +150,9 @@ impl Model {
             Operation::Reclaim => store.reclaim_space().await,
             Operation::Checkpoint => store.write_checkpoint(Vec::new()).await,
             Operation::Migrate(indexes) => {
-                (store.migrate_projections(get_group(indexes), list_ids(indexes))).await
+                store
+                    .migrate_projections(get_group(indexes), list_ids(indexes))
+                    .await
             }
             Operation::FinishMigration(group) => store.finish_migration(*group).await,
             Operation::Concurrently(_) => unreachable!("run_operation flattens it"),
@@ -153,8 +162,14 @@ impl Model {
     /// Checks every projection. One that the store reports as stored must remain so, because the
     /// node's watermark then covers it.
     pub async fn check_store(&mut self, store: &ProjectionStore) -> Result<(), Violation> {
-        let headers = self.projections.iter().map(|it| it.header).collect();
-        let presences = (store.stat_projections(headers).await)
+        let headers = self
+            .projections
+            .iter()
+            .map(|projection| projection.header)
+            .collect();
+        let presences = store
+            .stat_projections(headers)
+            .await
             .map_err(|error| format!("stat_projections failed: {error}"))?;
         let mut listed = BTreeSet::new();
         for group in GROUPS {
@@ -193,7 +208,10 @@ impl Model {
     /// compaction loses nothing, and that the extents alone restore the index.
     pub async fn check_final_state(&mut self, node: &mut SimulatedStore) -> Result<(), Violation> {
         node.device.lose_power();
-        let store = (node.try_reopen_store().await).map_err(|error| error.to_string())?;
+        let store = node
+            .try_reopen_store()
+            .await
+            .map_err(|error| error.to_string())?;
         self.check_store(&store).await?;
         let undecided = (0..self.projections.len())
             .filter(|&index| self.expectations[index] == Expectation::Any);
@@ -201,7 +219,10 @@ impl Model {
         operations.extend(GROUPS.map(Operation::FinishMigration));
         operations.push(Operation::Reclaim);
         for group in GROUPS {
-            (store.release_quarantine(group).await).map_err(|error| error.to_string())?;
+            store
+                .release_quarantine(group)
+                .await
+                .map_err(|error| error.to_string())?;
         }
         for operation in operations {
             if !self.run_operation(&store, &operation).await {
@@ -216,18 +237,25 @@ impl Model {
             let disk = node.device.open_disk();
             disk.remove_file(WorkClass::Read, path).await.unwrap();
         }
-        (self.check_store(&node.reopen_store().await).await)
+        self.check_store(&node.reopen_store().await)
+            .await
             .map_err(|violation| format!("without the index: {violation}"))
     }
 
     fn check_erasure(&self, files: &BTreeMap<String, Vec<u8>>) -> Result<(), Violation> {
         const MARKER_SIZE: usize = 64;
-        let markers: BTreeSet<_> = (self.projections.iter().zip(&self.expectations))
+        let markers: BTreeSet<_> = self
+            .projections
+            .iter()
+            .zip(&self.expectations)
             .filter(|(_, expectation)| **expectation == Expectation::Absent)
             .map(|(projection, _)| projection.get_blocks(0..1)[..MARKER_SIZE].to_vec())
             .collect();
         for (path, bytes) in files {
-            if bytes.chunks(MARKER_SIZE).any(|it| markers.contains(it)) {
+            if bytes
+                .chunks(MARKER_SIZE)
+                .any(|chunk| markers.contains(chunk))
+            {
                 return Err(format!("{path} has the key stripe of a deleted projection"));
             }
         }

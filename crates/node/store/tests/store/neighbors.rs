@@ -62,7 +62,38 @@ async fn neighbors_share_requests_and_a_lone_record_is_read_by_itself() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn window_hides_neither_a_later_append_nor_a_deletion() {
+async fn placement_run_is_read_in_any_order_without_the_records_around_it() {
+    let (node, store, mut projections) = store_study(20).await;
+    for counter in (1000..1050).chain(2000..2020) {
+        let projection = Projection::generate(counter, 300_000, counter.into());
+        projection.upload_to(&store).await.unwrap();
+        projections.push(projection);
+    }
+    // Sequential appends do not show that the disk seeks.
+    for projection in projections[..20].iter().rev() {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        check_read(&store, projection).await;
+    }
+    let run_size = store.get_status().used_bytes / 90 * 50;
+    for (first_index, stride) in [(0, 1), (49, 49), (20, 7)] {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let earlier = node.device.get_counters();
+        for index in 0..50 {
+            check_read(
+                &store,
+                &projections[20 + (first_index + index * stride) % 50],
+            )
+            .await;
+        }
+        let counters = node.device.get_counters();
+        assert_eq!(counters.read_count - earlier.read_count, 2);
+        let read_bytes = counters.read_bytes - earlier.read_bytes;
+        assert!(read_bytes <= run_size * 51 / 50, "read_bytes={read_bytes}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shared_read_hides_neither_a_later_append_nor_a_deletion() {
     let (_node, store, projections) = store_study(20).await;
     for projection in &projections {
         check_read(&store, projection).await;
@@ -73,13 +104,16 @@ async fn window_hides_neither_a_later_append_nor_a_deletion() {
     assert_eq!(store.get_status().corruption_count, 0);
 
     let deleted = &projections[3];
-    (store.delete_projections(vec![deleted.get_id()]).await).unwrap();
+    store
+        .delete_projections(vec![deleted.get_id()])
+        .await
+        .unwrap();
     let reader = store.open_stripes(deleted.header, [deleted.get_stripes()]);
     assert!(matches!(reader.await, Err(StoreError::NotFound)));
 }
 
 #[tokio::test(start_paused = true)]
-async fn window_hides_neither_a_repair_nor_a_compaction() {
+async fn shared_read_hides_neither_a_repair_nor_a_compaction() {
     let (node, store, mut projections) = store_study(20).await;
     for projection in &projections {
         check_read(&store, projection).await;

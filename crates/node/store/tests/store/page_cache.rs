@@ -113,10 +113,9 @@ async fn wrong_cached_bytes_are_evicted_and_are_no_damage() {
     for record_offset in [20, 100, BLOCK_OFFSET] {
         let (node, store, projection) = store_cached_projection().await;
         let (path, offset) = node.locate_record(&projection).await;
-        (node
-            .device
-            .corrupt_cached_byte(path, offset + record_offset))
-        .unwrap();
+        node.device
+            .corrupt_cached_byte(path, offset + record_offset)
+            .unwrap();
         assert!(!read_stripes(&store, &projection).await.unwrap());
         assert!(read_stripes(&store, &projection).await.unwrap());
         assert_eq!(store.get_status().corruption_count, 0);
@@ -168,7 +167,10 @@ async fn cache_of_a_real_disk_hides_neither_a_repair_nor_a_deletion() {
             assert!(read_batch(&store, &projection, WorkClass::Repair).await);
         }
         let projection = Projection::generate(1, 3_000_000, 2);
-        (store.delete_projections(vec![projection.get_id()]).await).unwrap();
+        store
+            .delete_projections(vec![projection.get_id()])
+            .await
+            .unwrap();
         let result = read_stripes(&store, &projection).await;
         assert!(matches!(result, Err(StoreError::NotFound)));
     }

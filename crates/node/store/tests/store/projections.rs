@@ -18,9 +18,9 @@ async fn ranges_equal_the_written_blocks_with_and_without_reading_ahead() {
             for reader in [
                 store.open_projection(projection.get_id()).await.unwrap(),
                 store.open_stripes(projection.header, []).await.unwrap(),
-                (store
+                store
                     .open_stripes(projection.header, [end - 1..end, 0..1])
-                    .await)
+                    .await
                     .unwrap(),
             ] {
                 for stripes in [0..1, 1..2, end - 2..end, end / 2..end, 0..end] {
@@ -141,10 +141,10 @@ async fn damaged_record_is_corrupt_reported_remembered_and_replaceable() {
     for mut fixture in Fixture::create_on_disk_and_tmpfs().await {
         projection.upload_to(&fixture.store).await.unwrap();
         for apply_fault in faults {
-            (fixture
+            fixture
                 .find_stored(&projection)
-                .change_contents(apply_fault))
-            .unwrap();
+                .change_contents(apply_fault)
+                .unwrap();
             let result = projection.read_from(&fixture.store).await;
             assert!(
                 matches!(result, Err(StoreError::Corrupt { .. })),
@@ -174,10 +174,10 @@ async fn valid_checksums_do_not_hide_another_segment_or_wrong_bytes() {
     first.upload_to(&fixture.store).await.unwrap();
     second.upload_to(&fixture.store).await.unwrap();
     let contents = fixture.find_stored(&first).read_contents().unwrap();
-    (fixture
+    fixture
         .find_stored(&second)
-        .change_contents(|it| *it = contents))
-    .unwrap();
+        .change_contents(|stored| *stored = contents)
+        .unwrap();
     assert!(matches!(
         second.read_from(&fixture.store).await,
         Err(StoreError::Corrupt { .. })
@@ -186,7 +186,11 @@ async fn valid_checksums_do_not_hide_another_segment_or_wrong_bytes() {
     let mut forgery = Projection::generate(1, 50_000, 2);
     for digests in [forgery.digests, first.digests] {
         forgery.digests = digests;
-        (fixture.store.delete_projections(vec![first.get_id()]).await).unwrap();
+        fixture
+            .store
+            .delete_projections(vec![first.get_id()])
+            .await
+            .unwrap();
         forgery.upload_to(&fixture.store).await.unwrap();
         let reader = fixture.store.open_projection(first.get_id()).await.unwrap();
         let result = reader.verify_digest(first.get_descriptor()).await;

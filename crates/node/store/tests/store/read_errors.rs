@@ -248,9 +248,10 @@ async fn write_error_in_a_rewrite_moves_the_record_and_does_not_fail_the_disk() 
         start_read_errors(&node, &[&extent]);
         projection.read_from(&store).await.unwrap_err();
         end_read_errors(&node, &[&extent]);
-        match is_sync {
-            true => node.device.inject_sync_failure(),
-            false => node.device.set_unwritable(&extent, 0..512).unwrap(),
+        if is_sync {
+            node.device.inject_sync_failure()
+        } else {
+            node.device.set_unwritable(&extent, 0..512).unwrap()
         }
         let reader = store.open_projection(projection.get_id()).await.unwrap();
         let result = reader.verify_digest(projection.get_descriptor()).await;
@@ -270,9 +271,10 @@ async fn failed_rewrite_and_failed_copy_keep_a_damage_mark_until_a_repair() {
         start_read_errors(&node, &[&extent]);
         projection.read_from(&store).await.unwrap_err();
         end_read_errors(&node, &[&extent]);
-        match is_sync {
-            true => node.device.inject_sync_failure(),
-            false => node.device.set_unwritable(&extent, 0..512).unwrap(),
+        if is_sync {
+            node.device.inject_sync_failure()
+        } else {
+            node.device.set_unwritable(&extent, 0..512).unwrap()
         }
         // The copy needs a new extent, which the full disk refuses.
         store.close_extents(GROUP);

@@ -151,7 +151,7 @@ impl Simulation {
     /// A real follower sends one only while it is stalled, and a real leader sends no entries.
     fn send_unacknowledged_append(&mut self, index: usize, receiver: Address) {
         let Host { disk, process, .. } = &self.hosts[index];
-        if let Some(process) = process.as_ref().filter(|it| it.rule.is_active()) {
+        if let Some(process) = process.as_ref().filter(|process| process.rule.is_active()) {
             let (vote, commit_count) = match process.role {
                 Role::Leader { .. } => (disk.vote, process.commit_count),
                 _ => (disk.log[disk.log.len() - 1].0.leader_id, 0),

@@ -20,8 +20,11 @@ pub fn split_histories(generations: Vec<Generation>) -> Vec<Vec<Generation>> {
     let mut groups = Vec::new();
     while let Some(longest) = candidates.pop() {
         candidates.retain(|history| !history.is_prefix_of(longest));
-        let members = (generations.iter().zip(&histories))
-            .filter(|(_, history)| history.as_ref().is_none_or(|it| it.is_prefix_of(longest)));
+        let members = generations.iter().zip(&histories).filter(|(_, history)| {
+            history
+                .as_ref()
+                .is_none_or(|history| history.is_prefix_of(longest))
+        });
         groups.extend(split_unlinked_generations(members));
     }
     if groups.is_empty() {
@@ -40,7 +43,10 @@ struct LinkableGeneration<'a> {
 
 impl LinkableGeneration<'_> {
     fn contains_end_of(&self, other: &Self) -> bool {
-        (other.end.as_ref()).is_some_and(|end| self.generation.contains_end(end).unwrap_or(false))
+        other
+            .end
+            .as_ref()
+            .is_some_and(|end| self.generation.contains_end(end).unwrap_or(false))
     }
 
     fn is_linked_to(&self, other: &Self) -> bool {
@@ -68,10 +74,10 @@ fn split_unlinked_generations<'a>(
     let members = Vec::from_iter(members);
     if members
         .iter()
-        .flat_map(|it| it.1)
+        .flat_map(|member| member.1)
         .all(ArchivedHistory::has_branch)
     {
-        return vec![members.iter().map(|it| it.0.clone()).collect()];
+        return vec![members.iter().map(|member| member.0.clone()).collect()];
     }
     let mut sets = Vec::<Vec<LinkableGeneration>>::new();
     for (generation, history) in members {
@@ -80,19 +86,28 @@ fn split_unlinked_generations<'a>(
             end: generation.read_end().ok().flatten(),
             has_branch: history.as_ref().is_some_and(ArchivedHistory::has_branch),
             is_intact: history.is_some()
-                && (generation.open_log()).is_ok_and(|(_, damage)| damage.is_empty()),
+                && generation
+                    .open_log()
+                    .is_ok_and(|(_, damage)| damage.is_empty()),
         };
-        let linked_sets = sets.extract_if(.., |set| set.iter().any(|it| it.is_linked_to(&member)));
+        let linked_sets = sets.extract_if(.., |set| {
+            set.iter().any(|other| other.is_linked_to(&member))
+        });
         let mut set = Vec::from_iter(linked_sets.flatten());
         set.push(member);
         sets.push(set);
     }
-    let damaged_sets = sets.extract_if(.., |set| set.iter().all(|it| !it.is_intact));
+    let damaged_sets = sets.extract_if(.., |set| set.iter().all(|member| !member.is_intact));
     let mut last_set = Vec::from_iter(damaged_sets.flatten());
-    sets.sort_by_key(|set| set.iter().map(|it| it.generation.created_unix_ms).max());
+    sets.sort_by_key(|set| {
+        set.iter()
+            .map(|member| member.generation.created_unix_ms)
+            .max()
+    });
     last_set.extend(sets.pop().into_iter().flatten());
     sets.push(last_set);
-    let list_generations =
-        |set: &Vec<LinkableGeneration>| set.iter().map(|it| it.generation.clone()).collect();
+    let list_generations = |set: &Vec<LinkableGeneration>| {
+        set.iter().map(|member| member.generation.clone()).collect()
+    };
     sets.iter().map(list_generations).collect()
 }

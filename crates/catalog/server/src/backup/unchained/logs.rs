@@ -53,20 +53,24 @@ struct LogComparison {
 }
 
 fn find_log(logs: &[Arc<LogFiles>], index: u64) -> Option<&LogFiles> {
-    (logs.iter().map(Arc::as_ref)).find(|log| log.find_file_end(index).is_some())
+    logs.iter()
+        .map(Arc::as_ref)
+        .find(|log| log.find_file_end(index).is_some())
 }
 
 /// Compares each entry of `log` with that of the first of `others` that has its index.
 fn compare_logs(log: &LogFiles, others: &[Arc<LogFiles>]) -> Result<LogComparison, ReplicaError> {
     let (mut comparison, mut indexes) = (LogComparison::default(), log.get_indexes());
     while let Some(first_index) = indexes.next() {
-        let Some(other) = (log.find_file_end(first_index)).and(find_log(others, first_index))
+        let Some(other) = log
+            .find_file_end(first_index)
+            .and(find_log(others, first_index))
         else {
             continue;
         };
         let read_batch = |log: &LogFiles| {
             let extent = log.locate_entries(first_index..u64::MAX, REPLAY_BATCH_BYTES)?;
-            extent.map_or(Ok(Vec::new()), |it| it.read_entries())
+            extent.map_or(Ok(Vec::new()), |extent| extent.read_entries())
         };
         for (entry, other_entry) in read_batch(log)?.into_iter().zip(read_batch(other)?) {
             let index = entry.log_id.index;
@@ -94,10 +98,11 @@ pub fn exclude_foreign_entries(generations: &mut [Generation]) {
         }
     }
     for (generation, log) in damaged_logs {
-        generation.last_foreign_index = (intact_logs.chunks(1))
+        generation.last_foreign_index = intact_logs
+            .chunks(1)
             .filter_map(|intact_log| compare_logs(&log, intact_log).ok())
-            .filter(|it| it.last_equal_index > it.last_different_index)
-            .filter_map(|it| it.last_different_index)
+            .filter(|comparison| comparison.last_equal_index > comparison.last_different_index)
+            .filter_map(|comparison| comparison.last_different_index)
             .max();
     }
 }

@@ -20,7 +20,11 @@ pub fn add_histories(
 ) -> Result<(), ReplicaError> {
     for ((_, is_diverged), mut generations) in separate_diverged_generations(generations)? {
         exclude_foreign_entries(&mut generations);
-        let get_date = |set: &[Generation]| set.iter().map(|it| it.created_unix_ms).max();
+        let get_date = |set: &[Generation]| {
+            set.iter()
+                .map(|generation| generation.created_unix_ms)
+                .max()
+        };
         let last_unix_ms = get_date(&generations);
         let sets = split_histories(generations);
         // Renamed generations have no date, so no other set's date may outrank them.
@@ -29,8 +33,10 @@ pub fn add_histories(
             let created_unix_ms = get_date(&generations)
                 .filter(|_| are_dated)
                 .or(last_unix_ms);
-            let has_successor =
-                !is_diverged && generations.iter().any(|it| it.has_chained_successor);
+            let has_successor = !is_diverged
+                && generations
+                    .iter()
+                    .any(|generation| generation.has_chained_successor);
             let sources = build_sources(generations);
             let incarnation = ArchivedIncarnation {
                 history: sources.read_history()?,
@@ -53,14 +59,21 @@ fn merge_history(
     incarnations: &mut Vec<ArchivedIncarnation>,
 ) {
     let is_prefix = |first: &ArchivedIncarnation, second: &ArchivedIncarnation| {
-        (first.history.as_ref().zip(second.history.as_ref())).is_some_and(|(first, second)| {
-            first.end.incarnation == second.end.incarnation
-                && (first.has_branch() || has_successor)
-                && first.is_prefix_of(second)
-        })
+        first
+            .history
+            .as_ref()
+            .zip(second.history.as_ref())
+            .is_some_and(|(first, second)| {
+                first.end.incarnation == second.end.incarnation
+                    && (first.has_branch() || has_successor)
+                    && first.is_prefix_of(second)
+            })
     };
     let mut is_included = false;
-    for chained in incarnations.iter_mut().filter(|it| it.is_chained) {
+    for chained in incarnations
+        .iter_mut()
+        .filter(|incarnation| incarnation.is_chained)
+    {
         if is_prefix(&unchained, chained) {
             chained.sources.end.add_end(&unchained.sources.end);
             is_included = true;
@@ -69,7 +82,9 @@ fn merge_history(
     if is_included {
         return;
     }
-    let shorter = incarnations.extract_if(.., |it| it.is_chained && is_prefix(it, &unchained));
+    let shorter = incarnations.extract_if(.., |incarnation| {
+        incarnation.is_chained && is_prefix(incarnation, &unchained)
+    });
     for chained in Vec::from_iter(shorter) {
         unchained.sources.end.add_end(&chained.sources.end);
         unchained.created_unix_ms = unchained.created_unix_ms.max(chained.created_unix_ms);
@@ -106,8 +121,14 @@ fn separate_diverged_generations(
         }
     }
     // A name without an incarnation is that of a catalog that has never been restored.
-    let is_unrestored = |it: &Generation| it.read_summary().is_ok_and(|it| !it.is_restored);
-    let unrestored_groups = groups.iter().filter(|(_, it)| it.iter().any(is_unrestored));
+    let is_unrestored = |generation: &Generation| {
+        generation
+            .read_summary()
+            .is_ok_and(|summary| !summary.is_restored)
+    };
+    let unrestored_groups = groups
+        .iter()
+        .filter(|(_, generations)| generations.iter().any(is_unrestored));
     if let [key] = Vec::from_iter(unrestored_groups.map(|(key, _)| *key))[..]
         && let Some(unidentified) = groups.remove(&(None, key.1))
     {
@@ -122,25 +143,31 @@ fn move_diverged_archives(unmarked: &mut Vec<Generation>, diverged: &mut Vec<Gen
     let ends_within = |first: &[Generation], second: &[Generation]| {
         let ends = first
             .iter()
-            .filter_map(|it| Some((it, it.read_end().ok()??)));
+            .filter_map(|generation| Some((generation, generation.read_end().ok()??)));
         let end = ends.max_by_key(|(_, (log_id, _))| log_id.index);
         end.is_some_and(|(last, end)| {
             // The end of a snapshot has only a log ID, which a rollback reuses.
             let has_same_branch = |other| {
                 let [last, other] = [last, other].map(read_history);
-                (last.zip(other)).is_none_or(|(last, other)| last.is_prefix_of(&other))
+                last.zip(other)
+                    .is_none_or(|(last, other)| last.is_prefix_of(&other))
             };
-            (second.iter()).any(|it| it.contains_end(&end).unwrap_or(false) && has_same_branch(it))
+            second.iter().any(|generation| {
+                generation.contains_end(&end).unwrap_or(false) && has_same_branch(generation)
+            })
         })
     };
     let marked = diverged.clone();
     unmarked.sort_by(|first, second| first.path.cmp(&second.path));
     for archive in std::mem::take(unmarked).chunk_by(Generation::is_in_archive_of) {
-        let is_diverged = !marked.iter().any(|it| it.is_in_archive_of(&archive[0]))
+        let is_diverged = !marked
+            .iter()
+            .any(|generation| generation.is_in_archive_of(&archive[0]))
             && (ends_within(archive, &marked) || ends_within(&marked, archive));
-        match is_diverged {
-            true => diverged.extend_from_slice(archive),
-            false => unmarked.extend_from_slice(archive),
+        if is_diverged {
+            diverged.extend_from_slice(archive)
+        } else {
+            unmarked.extend_from_slice(archive)
         }
     }
 }

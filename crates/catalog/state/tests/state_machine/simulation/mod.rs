@@ -8,7 +8,8 @@ mod nodes;
 
 use crate::fixture::*;
 use crate::harness::*;
-use coravel_catalog_state::{InternalCommand, Monitor, MonitorConfig};
+use coravel_catalog_controller::{Monitor, MonitorConfig};
+use coravel_catalog_state::InternalCommand;
 use coravel_protocol::command::*;
 use coravel_types::*;
 use nodes::SimulatedNode;
@@ -153,7 +154,9 @@ impl Simulation {
         for acknowledgement in &object.acknowledgements[0] {
             self.store_projection(acknowledgement.node, segment);
         }
-        let command = (self.harness.writer)
+        let command = self
+            .harness
+            .writer
             .build_mutation(start, build_put(key, &object, Precondition::None));
         self.pending_writes.push((key, segment, command));
     }
@@ -201,7 +204,7 @@ impl Simulation {
 
     fn poll_monitor(&mut self) {
         let (machine, unix_ms) = (&self.harness.machine, self.harness.unix_ms);
-        (self.pending_commands).extend(
+        self.pending_commands.extend(
             self.monitor
                 .poll_commands(machine, self.now, unix_ms)
                 .unwrap(),
@@ -232,7 +235,10 @@ impl Simulation {
             if after.get_previous_owners(group, slot).is_empty() {
                 self.count_event("release");
                 let Assignment { owner, epoch } = after.get_assignment(group, slot).unwrap();
-                let is_complete = (self.history.live_segments.values())
+                let is_complete = self
+                    .history
+                    .live_segments
+                    .values()
                     .filter(|(id, committed_at)| id.group == group && *committed_at <= epoch)
                     .all(|(id, _)| self.nodes[&owner].projections.contains(id));
                 check_invariant(is_complete, Violation::ReleasedBeforeComplete)?;

@@ -32,7 +32,9 @@ impl SimulatedNode {
 }
 
 fn is_source(map: &ClusterMap, group: GroupId, node: NodeId) -> bool {
-    (Slot::ALL.into_iter()).any(|slot| map.list_sources(group, slot).any(|source| source == node))
+    Slot::ALL
+        .into_iter()
+        .any(|slot| map.list_sources(group, slot).any(|source| source == node))
 }
 
 impl Simulation {
@@ -51,7 +53,7 @@ impl Simulation {
         let node = self.get_node_mut(id);
         if map.version.incarnation == node.map.version.incarnation {
             let old_map = &node.map;
-            (node.projections).retain(|segment| {
+            node.projections.retain(|segment| {
                 !is_source(old_map, segment.group, id) || is_source(&map, segment.group, id)
             });
         } else {
@@ -83,7 +85,7 @@ impl Simulation {
 
     pub(super) fn register_disk(&self, id: NodeId) {
         let disk_incarnation = self.nodes[&id].disk_incarnation;
-        (self.harness).register_node(
+        self.harness.register_node(
             id,
             NodeRegistration {
                 disk_incarnation,
@@ -130,7 +132,8 @@ impl Simulation {
     fn restore_projection(&mut self, id: NodeId, segment: SegmentId) -> bool {
         let map = &self.nodes[&id].map;
         let holds_segment = |node: NodeId| self.nodes[&node].projections.contains(&segment);
-        let slots: SlotSet = (Slot::ALL.into_iter())
+        let slots: SlotSet = Slot::ALL
+            .into_iter()
             .filter(|&slot| map.list_sources(segment.group, slot).any(holds_segment))
             .collect();
         let own_slot = map.get_grant(id.operator).unwrap().slot;

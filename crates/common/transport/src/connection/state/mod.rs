@@ -9,11 +9,13 @@ use super::liveness::{Liveness, compute_ping_interval};
 use super::message::PartialMessage;
 use super::receipts::Receipts;
 use super::stream_state::{StreamState, clamp_window, compute_queued_size};
+use super::{Connection, write_batch};
 use crate::frame::{Chunk, Frame, INITIAL_WINDOW, StreamId, compute_message_cost};
 use crate::{AbortReason, ConnectionError, ProtocolViolation, StreamOptions, TransportError};
 use coravel_runtime::Buffer;
 use coravel_types::Identity;
 use std::collections::BTreeMap;
+use std::sync::Weak;
 use std::task::{Context, Poll, Waker};
 use std::{mem, time::Duration};
 use tokio::time::Instant;
@@ -48,6 +50,8 @@ pub(crate) struct State {
     transferred_size: u64,
     staged_frames: Vec<u8>,
     driver_waker: Option<Waker>,
+    /// The owner of this state, which a write batch flushes.
+    connection: Weak<Connection>,
     liveness: Liveness,
     /// `None` before version 4 of the protocol.
     pub(super) receipts: Option<Receipts>,
@@ -83,6 +87,7 @@ impl State {
             transferred_size: 0,
             staged_frames: Vec::new(),
             driver_waker: None,
+            connection: Weak::new(),
             liveness: Liveness::new(now),
             receipts: None,
             next_timer_at: now + IDLE_TIMEOUT.min(lifetime + EXPIRY_GRACE_PERIOD),
@@ -99,6 +104,10 @@ impl State {
             is_retired: false,
             is_closed: false,
         }
+    }
+
+    pub(super) fn with_connection(self, connection: Weak<Connection>) -> Self {
+        Self { connection, ..self }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -178,7 +187,7 @@ impl State {
 
     pub fn remove_stream(&mut self, id: StreamId, now: Instant) {
         let stream = self.get_stream(id);
-        let reason = (stream.is_sending_message).then_some(AbortReason::Truncated);
+        let reason = stream.is_sending_message.then_some(AbortReason::Truncated);
         self.end_stream(id, reason, TransportError::StreamClosed { peer: self.peer });
         let buffered_size = self.get_stream(id).compute_buffered_size();
         self.limits.buffered_size.subtract_amount(buffered_size);
@@ -242,7 +251,9 @@ impl State {
         let Some(buffer) = self.get_stream(id).pop_message() else {
             return self.poll_end(id, context).map(Err);
         };
-        (self.limits.buffered_size).subtract_amount(compute_queued_size(&buffer));
+        self.limits
+            .buffered_size
+            .subtract_amount(compute_queued_size(&buffer));
         if self.stage_credit(id) && !self.is_bulk_stream(id) {
             self.wake_driver();
         }
@@ -260,7 +271,7 @@ impl State {
         };
         self.stage_chunk_header(id, chunk)?;
         self.staged_frames.extend_from_slice(message);
-        self.wake_driver();
+        self.request_write();
         Ok(true)
     }
 
@@ -274,7 +285,8 @@ impl State {
             stream.send_credit -= compute_message_cost(chunk.get_unsent_size());
         }
         self.transferred_size += chunk.size as u64;
-        (self.staged_frames).extend(Frame::Data(id, chunk).encode_header());
+        self.staged_frames
+            .extend(Frame::Data(id, chunk).encode_header());
         Ok(())
     }
 
@@ -307,7 +319,9 @@ impl State {
     }
 
     fn get_stream(&mut self, id: StreamId) -> &mut StreamState {
-        (self.streams.get_mut(&id)).expect("only dropping a Stream removes its state")
+        self.streams
+            .get_mut(&id)
+            .expect("only dropping a Stream removes its state")
     }
 
     fn insert_stream(&mut self, id: StreamId, stream: StreamState) {
@@ -340,7 +354,13 @@ impl State {
 
     fn stage_frame(&mut self, frame: Frame) {
         self.staged_frames.extend(frame.encode_header());
-        self.wake_driver();
+        self.request_write();
+    }
+
+    pub(super) fn request_write(&mut self) {
+        if !write_batch::add_connection(&self.connection) {
+            self.wake_driver();
+        }
     }
 
     fn schedule_timer(&mut self, deadline: Instant) {
@@ -495,7 +515,9 @@ impl State {
                 Ok(None)
             }
             None => {
-                (self.limits.buffered_size).subtract_amount(stream.get_partial_size());
+                self.limits
+                    .buffered_size
+                    .subtract_amount(stream.get_partial_size());
                 let message = stream.start_chunk(id, chunk)?;
                 self.charge_buffer(message.get_capacity())?;
                 self.is_in_large_chunk = message.is_large();
@@ -516,7 +538,9 @@ impl State {
         if std::mem::take(&mut self.is_in_large_chunk) {
             self.large_chunk_end = Some(Instant::now());
         }
-        (self.limits.buffered_size).subtract_amount(message.get_capacity());
+        self.limits
+            .buffered_size
+            .subtract_amount(message.get_capacity());
         if let Some(stream) = self.streams.get_mut(&id)
             && stream.end.is_none()
         {

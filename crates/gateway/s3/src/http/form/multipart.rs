@@ -188,7 +188,8 @@ impl FileDecoder {
         if self.delimiter.find(&self.overlap).is_some() || self.delimiter.find(&output).is_some() {
             return Err(create_ending_error());
         }
-        (self.overlap).extend_from_slice(&tail[tail.len().saturating_sub(overlap_size)..]);
+        self.overlap
+            .extend_from_slice(&tail[tail.len().saturating_sub(overlap_size)..]);
         self.overlap
             .drain(..self.overlap.len().saturating_sub(overlap_size));
         Ok(output)

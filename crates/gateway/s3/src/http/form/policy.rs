@@ -138,5 +138,7 @@ pub(super) fn check_policy(fields: &FormFields, file_size: u64, now: OffsetDateT
             ));
         }
     }
-    (conditions.iter()).try_for_each(|condition| condition.check_form(fields, file_size))
+    conditions
+        .iter()
+        .try_for_each(|condition| condition.check_form(fields, file_size))
 }

@@ -11,7 +11,7 @@ fn segments_without_four_helpers_hold_nothing_and_resume_with_the_helper() {
     model.add_segments(300, LARGE_SIZE, GROUP_COUNT);
     model.run_for(30.0);
     assert_eq!(model.count_running_segments(), 0);
-    assert!(model.pending.values().all(|it| *it
+    assert!(model.pending.values().all(|outcome| *outcome
         == Some(RepairOutcome::Unrecoverable {
             has_source_failure: false
         })));
@@ -114,7 +114,8 @@ fn irreparable_segment_stops_no_batch_and_disjoint_damage_is_repaired_by_stripes
         )]
     );
     let items = model.plans.iter().flat_map(|plan| &plan.segments);
-    let intact_items = items.filter(|it| ![irreparable, repairable].contains(&it.descriptor.id));
+    let intact_items =
+        items.filter(|item| ![irreparable, repairable].contains(&item.descriptor.id));
     assert_eq!(intact_items.count(), 1998);
 }
 
@@ -132,7 +133,10 @@ fn segment_is_urgent_once_a_helper_lacks_a_block() {
         classes[..3],
         [WorkClass::Repair, WorkClass::Read, WorkClass::Read]
     );
-    let by_stripes = (model.plans.iter()).find(|it| matches!(it.method, RepairMethod::Stripes(_)));
+    let by_stripes = model
+        .plans
+        .iter()
+        .find(|plan| matches!(plan.method, RepairMethod::Stripes(_)));
     assert_eq!(by_stripes.unwrap().class, WorkClass::Read);
 }
 
@@ -251,19 +255,23 @@ fn repair_finds_its_sources_behind_over_16_empty_owners() {
         let segment = model.add_segments(1, SMALL_SIZE, 1)[0];
         for (index, &slot) in Slot::ALL[..5].iter().enumerate() {
             let previous_owners =
-                [0, 1, 2, 3].map(|it| get_node(index as u32, NODES_PER_OPERATOR + it));
+                [0, 1, 2, 3].map(|offset| get_node(index as u32, NODES_PER_OPERATOR + offset));
             let owner = model.get_helper(segment, index);
             for &node in previous_owners[..3].iter().chain([&owner]) {
                 model.damage.insert((segment, node), [0].into());
             }
             model.edit_cluster(|map, _| {
-                (map.previous_owners).insert((segment.group, slot), previous_owners.into());
+                map.previous_owners
+                    .insert((segment.group, slot), previous_owners.into());
             });
         }
         let empty_copies = [1, 2, 3].map(|index| get_node(5, index));
-        (model.damage).extend(empty_copies.map(|node| ((segment, node), [0].into())));
+        model
+            .damage
+            .extend(empty_copies.map(|node| ((segment, node), [0].into())));
         model.edit_cluster(|map, _| {
-            (map.previous_owners).insert((segment.group, Slot::ALL[5]), empty_copies.into());
+            map.previous_owners
+                .insert((segment.group, Slot::ALL[5]), empty_copies.into());
         });
         assert!(model.run_to_completion() < 2.0, "seed={seed}");
     }
@@ -302,7 +310,8 @@ fn release_of_a_previous_owner_resets_the_failures() {
     }
     model.set_behavior(&[dead_node, previous_owner], Behavior::Dead);
     model.edit_cluster(|map, _| {
-        (map.previous_owners).insert((segment.group, Slot::ALL[0]), vec![previous_owner]);
+        map.previous_owners
+            .insert((segment.group, Slot::ALL[0]), vec![previous_owner]);
     });
     model.run_for(5.0);
     model.edit_cluster(|_, _| {});

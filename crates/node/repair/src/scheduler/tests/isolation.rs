@@ -62,7 +62,11 @@ fn stalled_helper_does_not_block_segments_with_four_other_helpers() {
             }
             let seconds = (model.now - start).as_secs_f64();
             // A segment without an outcome counts against the node's listing limit.
-            let active_count = model.pending.values().filter(|it| it.is_none()).count();
+            let active_count = model
+                .pending
+                .values()
+                .filter(|outcome| outcome.is_none())
+                .count();
             assert!(
                 active_count <= model.count_running_segments(),
                 "seed={seed}"
@@ -85,7 +89,7 @@ fn groups_with_four_helpers_are_reported_as_urgent_unless_they_stall() {
     model.run_for(0.1);
     assert_eq!(
         model.urgent_groups,
-        segments.iter().map(|it| it.group).collect()
+        segments.iter().map(|segment| segment.group).collect()
     );
     model.set_behavior(&list_nodes(1), Behavior::Stalled);
     model.run_for(10.0);
@@ -108,9 +112,9 @@ fn groups_that_have_stalled_precede_retries_of_irreparable_segments() {
     let mut plans = model
         .plans
         .iter()
-        .filter(|it| it.class == WorkClass::Repair);
+        .filter(|plan| plan.class == WorkClass::Repair);
     assert!(plans.clone().count() >= 15);
-    assert!(plans.all(|it| !irreparable.contains(&it.segments[0].descriptor.id)));
+    assert!(plans.all(|plan| !irreparable.contains(&plan.segments[0].descriptor.id)));
 }
 
 #[test]
@@ -122,7 +126,9 @@ fn batches_that_queue_beyond_the_stall_timeout_are_reduced_and_not_unrecoverable
         for _ in 0..400 {
             model.run_for(1.0);
             let mut outcomes = model.pending.values().flatten();
-            assert!(outcomes.all(|it| !matches!(it, RepairOutcome::Unrecoverable { .. })));
+            assert!(
+                outcomes.all(|outcome| !matches!(outcome, RepairOutcome::Unrecoverable { .. }))
+            );
         }
         // One batch of two segments per `queue_delay` is the highest possible rate.
         let (restored_count, max_count) = (300 - model.pending.len(), 800.0 / delay_seconds);
@@ -145,8 +151,8 @@ fn slow_urgent_groups_keep_all_batches_of_class_read() {
         model.run_for(seconds);
         let plans = model
             .list_running_plans()
-            .filter(|it| it.class == WorkClass::Read);
-        Vec::from_iter(plans.map(|it| it.id))
+            .filter(|plan| plan.class == WorkClass::Read);
+        Vec::from_iter(plans.map(|plan| plan.id))
     };
     assert_eq!(
         list_read_batches(&mut model, 1.0),
@@ -180,7 +186,7 @@ fn groups_with_unrecoverable_segments_are_reported_when_a_helper_returns() {
     model.run_for(1.0);
     assert_eq!(
         model.reset_groups,
-        segments.iter().map(|it| it.group).collect()
+        segments.iter().map(|segment| segment.group).collect()
     );
 }
 
@@ -199,7 +205,7 @@ fn segments_that_a_refilling_helper_lacks_are_urgent() {
     model.run_for(15.0);
     assert_eq!(
         model.urgent_groups,
-        urgent.iter().map(|it| it.group).collect()
+        urgent.iter().map(|segment| segment.group).collect()
     );
     assert_eq!(model.pending.len(), 100 - urgent.len());
 }
@@ -241,7 +247,9 @@ fn target_restores_its_half_of_the_groups_first_beside_another_replacement() {
         };
         map.membership.operators.insert(OperatorId(0), record);
         let nodes = list_nodes(0).into_iter();
-        (hints.refilling_nodes).extend(nodes.map(|node| (node, CommitIndex(u64::MAX))));
+        hints
+            .refilling_nodes
+            .extend(nodes.map(|node| (node, CommitIndex(u64::MAX))));
     });
     model.add_segments(640, LARGE_SIZE, GROUP_COUNT);
     let is_odd = |group: &coravel_types::GroupId| group.0 % 2 == 1;

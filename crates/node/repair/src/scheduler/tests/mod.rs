@@ -110,7 +110,7 @@ fn segments_with_four_projections_go_first_as_reads_and_without_the_rate_limit()
     assert!(
         model
             .list_running_plans()
-            .all(|it| it.is_rate_limited && it.class == WorkClass::Repair)
+            .all(|plan| plan.is_rate_limited && plan.class == WorkClass::Repair)
     );
     let (down_node, plan_count) = (get_node(0, 0), model.plans.len());
     model.edit_cluster(|_, hints| hints.down_nodes.extend([down_node]));
@@ -166,7 +166,7 @@ fn helper_that_lags_in_one_group_makes_no_other_group_urgent() {
     let classes = model
         .plans
         .iter()
-        .map(|it| (it.segments[0].descriptor.id.group.0, it.class));
+        .map(|plan| (plan.segments[0].descriptor.id.group.0, plan.class));
     assert_eq!(
         Vec::from_iter(classes),
         [(1, WorkClass::Read), (0, WorkClass::Repair)]

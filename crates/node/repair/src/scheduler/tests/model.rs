@@ -309,7 +309,7 @@ impl Model {
         assert!(
             plan.segments
                 .iter()
-                .all(|it| it.descriptor.id.group == first.id.group)
+                .all(|segment| segment.descriptor.id.group == first.id.group)
         );
         self.plans.push(plan.clone());
         match &plan.method {
@@ -335,9 +335,12 @@ impl Model {
                     !damage.is_some_and(|stripes| stripes.contains(&stripe))
                 };
                 let is_complete = (0..first.geometry.get_stripe_count()).all(|stripe| {
-                    sources
-                        .iter()
-                        .any(|source| source.list_nodes().iter().all(|it| has_stripe(it, stripe)))
+                    sources.iter().any(|source| {
+                        source
+                            .list_nodes()
+                            .iter()
+                            .all(|node| has_stripe(node, stripe))
+                    })
                 });
                 let (batch, segment) = (plan.id, first.id);
                 let result = if is_complete {
@@ -362,10 +365,10 @@ impl Model {
         let repairs = self
             .running
             .values()
-            .filter(|it| it.plan.class == WorkClass::Repair);
+            .filter(|repair| repair.plan.class == WorkClass::Repair);
         let (count, size) = (
             repairs.clone().count(),
-            repairs.map(|it| it.size).sum::<f64>(),
+            repairs.map(|repair| repair.size).sum::<f64>(),
         );
         assert!(
             count <= self.config.max_in_flight.get() as usize,
@@ -426,9 +429,10 @@ impl Model {
                     .iter()
                     .for_each(|node| *capacities.get_mut(node).unwrap() -= speed);
                 let batch = self.running.get_mut(&id).unwrap();
-                let max_size = match batch.plan.is_rate_limited {
-                    true => FIRST_BLOCK_SIZE,
-                    false => batch.size - batch.received_bytes,
+                let max_size = if batch.plan.is_rate_limited {
+                    FIRST_BLOCK_SIZE
+                } else {
+                    batch.size - batch.received_bytes
                 };
                 let size = (speed * STEP.as_secs_f64()).min(max_size);
                 batch.received_bytes += size;
@@ -492,9 +496,9 @@ impl Model {
             }
             return;
         }
-        let is_wrong = behaviors.iter().any(|it| {
+        let is_wrong = behaviors.iter().any(|behavior| {
             !matches!(
-                it,
+                behavior,
                 Behavior::Serving(_) | Behavior::Paused | Behavior::PartitionedFromTarget
             )
         });

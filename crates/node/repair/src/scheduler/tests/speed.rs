@@ -90,7 +90,7 @@ fn operator_that_recovers_its_speed_is_used_again() {
 fn rate_recovers_within_three_seconds_of_a_pause() {
     for (nodes, seed) in [list_nodes(2), vec![get_node(2, 1)]]
         .iter()
-        .flat_map(|it| SEEDS.map(move |seed| (it, seed)))
+        .flat_map(|nodes| SEEDS.map(move |seed| (nodes, seed)))
     {
         let [paused, stopped] = [Behavior::Paused, Behavior::Dead].map(|behavior| {
             let mut model = build_model(seed);
@@ -116,6 +116,38 @@ fn target_with_a_slow_disk_forms_long_batches_to_the_end() {
     model.add_segments(8 * 400, SMALL_SIZE, 8);
     model.run_to_completion();
     assert_eq!(model.plans.len(), 8 * 2);
+}
+
+#[test]
+fn target_with_a_slow_disk_restarts_a_batch_for_a_slow_helper_but_not_for_its_queue() {
+    let count_restarts = |delay_seconds| {
+        let mut model = build_model(0);
+        model.scheduler.set_disk_slow(true);
+        model.add_segments(800, LARGE_SIZE, GROUP_COUNT);
+        model.run_for(5.0);
+        model.set_behavior(&list_nodes(2), Behavior::Serving(HELPER_SPEED / 50.0));
+        model.run_for(delay_seconds);
+        model.behaviors.clear();
+        model.run_to_completion();
+        let counts = model.plans.iter().map(|plan| plan.segments.len());
+        counts.sum::<usize>() - 800
+    };
+    assert_eq!(count_restarts(1.0), 0);
+    assert!(count_restarts(10.0) > 0);
+}
+
+/// A few seeds keep the capped operator, also if its batches are judged by their own speed.
+#[test]
+fn target_with_a_slow_disk_usually_leaves_a_capped_operator_in_a_short_rebuild() {
+    let is_fast = |seed: &u64| {
+        let mut model = build_model(*seed);
+        model.scheduler.set_disk_slow(true);
+        model.set_behavior(&list_nodes(2), Behavior::Serving(200e3));
+        model.add_segments(28, LARGE_SIZE, GROUP_COUNT);
+        model.run_to_completion() < 10.0
+    };
+    let fast_count = (0..30).filter(is_fast).count();
+    assert!(fast_count >= 24, "fast_count={fast_count}");
 }
 
 #[test]

@@ -17,6 +17,7 @@ fn build_epoch(counter: u64) -> LeaseEpoch {
 
 fn build_head(epoch: u64, index: u64, placement: &[u8]) -> Head {
     Head {
+        lock_digests: None,
         epoch: build_epoch(epoch),
         position: BranchPosition {
             incarnation: CatalogIncarnation(1),
@@ -83,7 +84,9 @@ fn head_without_its_placement_is_not_stored() {
     let (directory, mut store) = create_store();
     let head = store_head(&mut store, 1, 1, b"a").unwrap();
     for update in [None, Some(PlacementUpdate::Whole("wrong".into()))] {
-        (store.store_head(sign_value(build_head(1, 2, b"b")), update)).unwrap();
+        store
+            .store_head(sign_value(build_head(1, 2, b"b")), update)
+            .unwrap();
         assert_eq!(store.get_record().get_head(), Some(head));
     }
     assert_stored(&directory, head, b"a");

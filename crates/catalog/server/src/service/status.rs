@@ -1,0 +1,128 @@
+//! Computes the cluster's status on the leader.
+
+use super::leadership::{Leadership, confirm_leadership, get_leadership};
+use super::lost_writes::add_loss_problems;
+use crate::consensus::list_replicas;
+use crate::lease::get_lease_status;
+use crate::replica::{Replica, STALL_TIMEOUT};
+use coravel_protocol::catalog::CatalogFailure;
+use coravel_protocol::scope::StatusScope;
+use coravel_protocol::status::{
+    AffectedObjectCursor, AffectedObjectPage, CatalogStatus, ClusterStatus,
+};
+use coravel_runtime::read_wall_clock_ms;
+use coravel_types::{Identity, NodeId};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::time::sleep;
+
+const REPORT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A new leader delays the status for at most this long, until the nodes have found it. They
+/// need over 3 s to abandon a report stream to a silent leader.
+const FIRST_REPORTS_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Returns the leadership once a quorum has confirmed it, and its monitor knows which nodes are up.
+async fn get_informed_leadership(replica: &Replica) -> Result<Arc<Leadership>, CatalogFailure> {
+    let leadership = get_leadership(replica)?;
+    while leadership.started_at.elapsed() < FIRST_REPORTS_TIMEOUT
+        && !(leadership.monitor.lock().await).has_all_reports(&replica.state)
+    {
+        sleep(REPORT_POLL_INTERVAL).await;
+    }
+    confirm_leadership(replica, &leadership).await?;
+    Ok(leadership)
+}
+
+pub async fn list_affected_objects(
+    replica: &Replica,
+    cursor: AffectedObjectCursor,
+) -> Result<AffectedObjectPage, CatalogFailure> {
+    let leadership = get_informed_leadership(replica).await?;
+    let list = leadership.run_confirmed_read(replica, move |monitor, state| {
+        monitor.list_affected_objects(state, cursor, Instant::now())
+    });
+    list.await
+}
+
+pub async fn compute_status(
+    replica: &Replica,
+    scope: StatusScope,
+) -> Result<ClusterStatus, CatalogFailure> {
+    let leadership = get_informed_leadership(replica).await?;
+    let members = list_replicas(replica);
+    let mut replicas: Vec<_> = members
+        .iter()
+        .map(|(id, member)| member.to_status(id.host))
+        .collect();
+    let member_hosts: BTreeSet<_> = members.keys().map(|id| id.host).collect();
+    for &host in replica.state.get_map().membership.catalog_addresses.keys() {
+        if !member_hosts.contains(&host) {
+            let lag = replica
+                .log
+                .get_last_log_id()
+                .map_or(0, |log_id| log_id.index + 1);
+            replicas.push(coravel_protocol::status::ReplicaStatus {
+                host,
+                is_voter: false,
+                is_up: false,
+                lag,
+            });
+        }
+    }
+    let catalog = CatalogStatus {
+        leader: replica.id.host,
+        commit_index: replica.state.get_position().index,
+        replicas,
+        is_full: replica.disk_space.is_quorum_low(),
+        backup_age_seconds: replica.archive.get_catalog_age().map(|age| age.as_secs()),
+    };
+    let computation = leadership.run_confirmed_read(replica, move |monitor, state| {
+        monitor.compute_status(state, catalog, scope, Instant::now(), read_wall_clock_ms())
+    });
+    let mut status = computation.await?;
+    status.writable &= !status.catalog.is_full;
+    if replica.health.commit_stalled.is_set() {
+        status.writable = false;
+        let description = format!(
+            "no quorum has stored a log entry within {STALL_TIMEOUT:?}: check the disks of the \
+             replicas that are not ready"
+        );
+        status
+            .processes
+            .add_problem(Identity::Catalog(replica.id.host), description);
+    }
+    if let Some(description) = get_lease_status(replica).await?.problem {
+        apply_missing_lease(&mut status, &leadership.lease.list_connected_nodes());
+        status
+            .processes
+            .add_problem(Identity::Catalog(replica.id.host), description);
+    }
+    add_loss_problems(replica, &leadership, &mut status).await?;
+    Ok(status)
+}
+
+/// A node that starts while the catalog has no lease receives no map, and so sends no report. Only
+/// its stream of heads, which `connected_nodes` lists, shows that it runs.
+fn apply_missing_lease(status: &mut ClusterStatus, connected_nodes: &BTreeSet<NodeId>) {
+    (status.lacks_lease, status.readable, status.writable) = (true, false, false);
+    let mut connected_operators = BTreeSet::new();
+    for node in status
+        .nodes
+        .iter_mut()
+        .filter(|node| node.disk_health.is_none())
+    {
+        node.is_awaiting_lease = connected_nodes.contains(&node.id);
+        connected_operators.extend(node.is_awaiting_lease.then_some(node.id.operator));
+    }
+    for operator in &mut status.operators {
+        operator.reachable |= operator
+            .id
+            .is_some_and(|id| connected_operators.contains(&id));
+        operator.suggested_standby = None;
+    }
+    // Without the reports, no loss is known, and no replacement could commit.
+    status.losses.clear();
+    status.unrecoverable_objects.clear();
+    status.repair.unrecoverable_count = 0;
+}

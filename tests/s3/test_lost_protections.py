@@ -1,0 +1,216 @@
+"""No restore or rollback of the catalog silently loses a lock or the deletion of a lifecycle rule."""
+
+import contextlib
+import json
+import os
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from cluster import BINARY, PREVIOUS_BINARY, Cluster, expect_error, run_command, start_cluster, wait_until
+from lifecycle_rules import AFTER_ONE_DAY, put_rules
+from samples import check_object, put_version, set_versioning
+from test_erasure import (
+    COMPLETE,
+    FAILED,
+    WAIT,
+    collect_receipt,
+    erase_immediately,
+    list_outstanding_types,
+    run_erase,
+    salvage_contents,
+)
+from test_mixed_releases import install_binary
+from test_status_after_restore import restore_catalog
+
+SHORT_LEASE = ("--set", "catalog.replication.lease_duration=6s")
+BUCKET = "scans"
+
+
+def enable_object_lock(s3: Any) -> None:
+    set_versioning(s3, BUCKET)
+    s3.put_object_lock_configuration(Bucket=BUCKET, ObjectLockConfiguration={"ObjectLockEnabled": "Enabled"})
+
+
+def set_legal_hold(s3: Any) -> None:
+    s3.put_object_legal_hold(Bucket=BUCKET, Key="held", LegalHold={"Status": "ON"})
+
+
+def delete_rules(s3: Any) -> None:
+    s3.delete_bucket_lifecycle(Bucket=BUCKET)
+
+
+def has_problem(cluster: Cluster, text: str) -> bool:
+    return text in json.dumps(cluster.get_status())
+
+
+def snapshot_replicas(cluster: Cluster) -> None:
+    replicas = cluster.list_processes(role="catalog")
+    with cluster.pause_processes(replicas):
+        for replica in replicas:
+            shutil.copytree(replica["data_dir"], f"{replica['data_dir']}.snapshot")
+
+
+def roll_back_replicas(cluster: Cluster, *other_processes: dict[str, Any]) -> None:
+    """Kill the replicas and `other_processes`, and start the replicas on their snapshots."""
+    replicas = cluster.list_processes(role="catalog")
+    for process in [*replicas, *other_processes]:
+        cluster.stop_process(process)
+    for replica in replicas:
+        shutil.rmtree(replica["data_dir"])
+        os.rename(f"{replica['data_dir']}.snapshot", replica["data_dir"])
+        cluster.spawn_process(replica)
+
+
+@pytest.mark.parametrize("backup_has_object_lock", [True, False])
+def test_lost_legal_hold_protects_its_data_until_the_locks_are_confirmed(backup_has_object_lock: bool) -> None:
+    with start_cluster(*SHORT_LEASE) as cluster:
+        s3, backup_path = cluster.create_client(), cluster.directory / "backup"
+        s3.create_bucket(Bucket=BUCKET, ObjectLockEnabledForBucket=backup_has_object_lock)
+        versions = {key: s3.put_object(Bucket=BUCKET, Key=key, Body=key.encode()) for key in ["held", "free"]}
+        cluster.run_admin_command("catalog", "backup", "--output", backup_path)
+        if not backup_has_object_lock:
+            enable_object_lock(s3)
+        set_legal_hold(s3)
+        cluster.wait_for_full_redundancy()
+        restore_catalog(cluster, backup_path)
+
+        assert "confirm-locks" in run_erase(cluster, FAILED, f"s3://{BUCKET}/held", "--immediate")
+        assert has_problem(cluster, "confirm-locks")
+        with expect_error("AccessDenied"):
+            s3.delete_object(Bucket=BUCKET, Key="held", VersionId=versions["held"].get("VersionId", "null"))
+        enable_object_lock(s3)
+        set_legal_hold(s3)
+        assert "Confirmed" in cluster.run_gateway_command("object", "confirm-locks")
+        assert not has_problem(cluster, "confirm-locks")
+        assert "has a legal hold" in run_erase(cluster, FAILED, f"s3://{BUCKET}/held", "--immediate")
+        erase_immediately(cluster, f"s3://{BUCKET}/free")
+        check_object(s3, BUCKET, "held", b"held")
+        assert salvage_contents(cluster)[0] == {b"held"}
+
+
+@pytest.mark.parametrize("are_nodes_running", [True, False])
+@pytest.mark.parametrize("protect", [delete_rules, set_legal_hold])
+def test_rollback_of_an_acknowledged_protection_stops_the_catalog(
+    protect: Callable[[Any], None], are_nodes_running: bool
+) -> None:
+    with start_cluster("--gateways", 1) as cluster:
+        s3 = cluster.create_client(retries={"total_max_attempts": 1})
+        s3.create_bucket(Bucket=BUCKET, ObjectLockEnabledForBucket=True)
+        s3.put_object(Bucket=BUCKET, Key="held")
+        put_rules(s3, BUCKET, AFTER_ONE_DAY)
+        # Without nodes, no periodic head can reveal the rollback.
+        for node in [] if are_nodes_running else cluster.list_processes(role="node"):
+            cluster.stop_process(node)
+        snapshot_replicas(cluster)
+        wait_until(lambda: s3.list_buckets(), "an answer of the catalog")
+
+        # A protection that no node can store must not be acknowledged.
+        with contextlib.nullcontext() if are_nodes_running else expect_error("InternalError", "ServiceUnavailable"):
+            protect(s3)
+        if are_nodes_running:
+            roll_back_replicas(cluster, cluster.get_gateway())
+            wait_until(lambda: has_problem(cluster, "in a rollback of its disks"), "the refusal", timeout_s=60)
+
+
+def test_receipt_does_not_wait_for_the_age_of_a_lease_from_before_a_rollback() -> None:
+    with start_cluster("--gateways", 1) as cluster:
+        s3, nodes = cluster.create_client(), cluster.list_processes(role="node")
+        s3.create_bucket(Bucket=BUCKET)
+        for node in nodes:
+            cluster.stop_process(node)
+        snapshot_replicas(cluster)
+        s3.create_bucket(Bucket="lost")
+        roll_back_replicas(cluster)
+        for node in nodes:
+            cluster.spawn_process(node)
+        wait_until(lambda: has_problem(cluster, "has lost in a rollback"), "the gateway's report", timeout_s=60)
+        # A used lease is otherwise rotated after 300 s.
+        run_erase(cluster, COMPLETE, f"s3://{BUCKET}/absent", "--receipt-only", "--wait", "100s")
+
+
+def test_protective_requests_succeed_without_one_operator_and_during_its_rebuild() -> None:
+    with start_cluster("--gateways", 1, "--set", "node.repair.max_helper_bytes_per_second=100000") as cluster:
+        s3, other_bucket = cluster.create_client(retries={"total_max_attempts": 1}), cluster.create_bucket()
+        for index in range(20):
+            s3.put_object(Bucket=other_bucket, Key=str(index), Body=os.urandom(1 << 20))
+
+        def send_protective_requests() -> None:
+            s3.create_bucket(Bucket=BUCKET, ObjectLockEnabledForBucket=True)
+            version_id = put_version(s3, BUCKET, "held")
+            set_legal_hold(s3)
+            put_rules(s3, BUCKET, AFTER_ONE_DAY)
+            delete_rules(s3)
+            s3.put_object_legal_hold(Bucket=BUCKET, Key="held", LegalHold={"Status": "OFF"})
+            s3.delete_object(Bucket=BUCKET, Key="held", VersionId=version_id)
+            s3.delete_bucket(Bucket=BUCKET)
+
+        cluster.wait_for_full_redundancy()
+        cluster.stop_process(*cluster.list_processes(operator="op0", role="node"))
+        send_protective_requests()
+        run_command(BINARY, "dev", "add-operator", "--dir", cluster.directory, "--name", "new", "--nodes", 1)
+        cluster.run_admin_command("operator", "replace", "op0", "--with", "new")
+        send_protective_requests()
+        assert not cluster.get_status()["full_redundancy"]
+
+
+def test_parts_of_a_lost_locked_completion_are_not_erased() -> None:
+    with start_cluster(*SHORT_LEASE) as cluster:
+        s3, backup_path = cluster.create_client(), cluster.directory / "backup"
+        s3.create_bucket(Bucket=BUCKET, ObjectLockEnabledForBucket=True)
+        upload = {"Bucket": BUCKET, "Key": "held"}
+        upload["UploadId"] = s3.create_multipart_upload(**upload, ObjectLockLegalHoldStatus="ON")["UploadId"]
+        part = {"PartNumber": 1, "ETag": s3.upload_part(**upload, PartNumber=1, Body=b"held")["ETag"]}
+        cluster.run_admin_command("catalog", "backup", "--output", backup_path)
+        s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
+        cluster.wait_for_full_redundancy()
+        # A settled request, so that the nodes have a head that the backup lacks.
+        put_rules(s3, BUCKET, AFTER_ONE_DAY)
+        restore_catalog(cluster, backup_path)
+
+        assert not has_problem(cluster, "confirm-locks")
+        receipt = collect_receipt(cluster, FAILED, f"s3://{BUCKET}/held", "--immediate", *WAIT)
+        assert list_outstanding_types(receipt) == {"unknown_lock"} and not receipt.get("immediate_request")
+        assert salvage_contents(cluster)[0] == {b"held"}
+
+
+def test_plain_successor_of_a_locked_bucket_does_not_expose_its_lost_writes() -> None:
+    with start_cluster("--gateways", 1, *SHORT_LEASE) as cluster:
+        s3, backup_path = cluster.create_client(), cluster.directory / "backup"
+        s3.create_bucket(Bucket=BUCKET, ObjectLockEnabledForBucket=True)
+        cluster.run_admin_command("catalog", "backup", "--output", backup_path)
+        put_version(s3, BUCKET, "held", b"held", ObjectLockLegalHoldStatus="ON")
+        # A settled request, so that the nodes have a head that the backup lacks.
+        put_rules(s3, BUCKET, AFTER_ONE_DAY)
+        cluster.wait_for_full_redundancy()
+        restore_catalog(cluster, backup_path)
+
+        s3.delete_bucket(Bucket=BUCKET)
+        s3.create_bucket(Bucket=BUCKET)
+        receipt = collect_receipt(cluster, FAILED, f"s3://{BUCKET}/held", "--immediate", *WAIT)
+        assert list_outstanding_types(receipt) == {"unknown_lock"} and not receipt.get("immediate_request")
+        assert salvage_contents(cluster)[0] == {b"held"}
+
+
+def test_backup_of_the_previous_release_protects_a_later_hold_in_each_restore() -> None:
+    with start_cluster("--gateways", 1, *SHORT_LEASE, binary=PREVIOUS_BINARY) as cluster:
+        s3, backup_path = cluster.create_client(), cluster.directory / "backup"
+        s3.create_bucket(Bucket=BUCKET, ObjectLockEnabledForBucket=True)
+        version_id = put_version(s3, BUCKET, "held")
+        cluster.run_admin_command("catalog", "backup", "--output", backup_path)
+        for role in ["catalog", "node", "gateway"]:
+            install_binary(cluster, cluster.list_processes(role=role), BINARY)
+            set_legal_hold(s3)
+        cluster.run_admin_command("upgrade", "finalize")
+        # A settled request, so that the nodes have a head of the new level.
+        put_rules(s3, BUCKET, AFTER_ONE_DAY)
+        description_path = cluster.directory / "cluster.json"
+        description_path.write_text(description_path.read_text().replace(str(Path(PREVIOUS_BINARY).resolve()), BINARY))
+        for _ in range(2):
+            restore_catalog(cluster, backup_path)
+            with expect_error("AccessDenied"):
+                s3.delete_object(Bucket=BUCKET, Key="held", VersionId=version_id)
+            assert "Confirmed" in cluster.run_gateway_command("object", "confirm-locks")
