@@ -1,25 +1,26 @@
 """Modification times beside a gateway or a replica whose clock is wrong."""
 
-import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from email.utils import formatdate, parsedate_to_datetime
+from pathlib import Path
 
 import pytest
 
-from cluster import expect_error, run_command, start_cluster, wait_until
+from cluster import expect_error, start_cluster, wait_until
 from test_queued_writes import create_earlier_client
 
-pytestmark = pytest.mark.skipif(not shutil.which("faketime"), reason="needs faketime")
+# The `faketime` command would print the path, but fails if a killed process has left a semaphore under its PID.
+FAKETIME_LIBRARY = next(Path("/usr").glob("lib*/**/faketime/libfaketimeMT.so.1"), None)
+pytestmark = requires_faketime = pytest.mark.skipif(not FAKETIME_LIBRARY, reason="needs faketime")
 
 CLOCK_LAG_S = 600
 SIGNERS = ["correct", "slow", "presigned"]
 
 
 def add_faketime(process, *settings):
-    library = run_command("faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD").strip()
-    variables = [f"LD_PRELOAD={library}", "DONT_FAKE_MONOTONIC=1", *settings]
+    variables = [f"LD_PRELOAD={FAKETIME_LIBRARY}", "DONT_FAKE_MONOTONIC=1", *settings]
     return process | {"command": ["env", *variables, *process["command"]]}
 
 

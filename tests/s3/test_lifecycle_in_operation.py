@@ -14,7 +14,7 @@ from clients import run_mc, run_s3api
 from cluster import BINARY, OLDEST_BINARY, expect_error, run_command, start_cluster, wait_until
 from lifecycle_rules import AFTER_ONE_DAY, DAY_S, SHORT_DAYS, list_expired_keys, put_rules, sum_metric, wait_for_absence
 from samples import check_object, generate_bytes, list_keys, list_versions, put_version, set_versioning
-from test_clock_skew import add_faketime
+from test_clock_skew import add_faketime, requires_faketime
 from test_mixed_releases import install_binary
 from test_status_after_restore import restore_catalog
 
@@ -27,7 +27,7 @@ def wait_for_scans(cluster, scan_count):
     wait_until(lambda: sum_metric(cluster, "completed_scans_total") >= expected, f"scan_count={scan_count}")
 
 
-@pytest.mark.skipif(not shutil.which("faketime"), reason="needs faketime")
+@requires_faketime
 def test_fast_gateway_expires_nothing_early():
     with start_cluster("--gateways", 1, *SHORT_DAYS) as cluster:
         s3, bucket, gateway = cluster.create_client(), cluster.create_bucket(), cluster.get_gateway()

@@ -162,8 +162,10 @@ def run_program(*arguments, check=True):
 
 
 def find_faketime_library():
-    require_programs("faketime")
-    return run_program("faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD").stdout.strip()
+    """The `faketime` command would print the path, but fails if a killed process has left a semaphore under its PID."""
+    library = next(Path("/usr").glob("lib*/**/faketime/libfaketimeMT.so.1"), None)
+    require_capability(library, "faketime")
+    return str(library)
 
 
 class FaultyDisk:
