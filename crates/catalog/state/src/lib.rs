@@ -56,6 +56,7 @@ pub use map_store::find_held_slot;
 pub use meta_rows::FORMAT_VERSION;
 pub use query::TimeQueue;
 pub use records::Header;
+pub use rollbacks::UnclosedLease;
 pub use row_ranges::{RowHashes, RowRanges};
 pub use snapshot::{Snapshot, SnapshotSummary, has_snapshot_magic, verify_snapshot};
 pub use state_file::check_file_version;

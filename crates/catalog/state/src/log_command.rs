@@ -6,7 +6,7 @@ use crate::limits::Limits;
 use crate::maintenance::MaintenanceTurns;
 use coravel_protocol::command::Command;
 use coravel_protocol::events::Event;
-use coravel_protocol::history::Branch;
+use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::lock_digests::LockDigests;
 use coravel_types::{
     CatalogHostId, CatalogIncarnation, CommitIndex, DiskIncarnation, FeatureLevel, GatewayId,
@@ -195,6 +195,15 @@ pub enum InternalCommand {
     /// From `LOCK_DIGEST_LEVEL`. Those of a lost head. Each hospital whose digest differs has lost locks.
     #[n(450)]
     AdoptLockDigests(#[n(0)] Box<LockDigests>),
+    /// From `FeatureLevel::GUARDED_ERASURE`. The gateway has made a complete report, so the catalog has
+    /// its acknowledged mutations or its `RecordRollback`. Ignored after another election.
+    #[n(460)]
+    ConfirmHistory {
+        #[n(0)]
+        gateway: GatewayId,
+        #[n(1)]
+        branch: BranchId,
+    },
 }
 
 /// Apply gives the new version, and each changed assignment and slot holder, the command's index.

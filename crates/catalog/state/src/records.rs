@@ -542,4 +542,7 @@ pub(crate) struct MarkerRecord {
     /// As in `ObjectRecord`, for the signer of a replaced date. `None` below feature level 6.
     #[n(4)]
     pub date_before_tags: Option<SignatureDate>,
+    /// The catalog's time at `recorded_at`, for an expired lease. `None` below feature level 10.
+    #[n(5)]
+    pub recorded_unix_ms: Option<u64>,
 }

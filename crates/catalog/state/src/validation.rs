@@ -62,6 +62,7 @@ pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -
             check_range("segment count", segments.len(), 1..=MAX_CHUNK_SEGMENT_COUNT)
         }
         Command::RenewLease { .. }
+        | Command::RenewOpenLease { .. }
         | Command::CloseLease { .. }
         | Command::ConfirmLocks { .. }
         | Command::Erasure(ErasureCommand::Announce { .. } | ErasureCommand::Submit { .. }) => {

@@ -118,6 +118,13 @@ pub enum Command {
         #[n(0)]
         lost_at: CommitIndex,
     },
+    /// Gateways. `RenewLease`, but refused with `LeaseClosed` if the catalog has lost the opening of
+    /// `lease`. Opened again, it would follow the report of that rollback, and not keep its lost writes.
+    #[n(460)]
+    RenewOpenLease {
+        #[n(0)]
+        lease: LeaseId,
+    },
 }
 
 impl Command {
@@ -159,6 +166,7 @@ impl Command {
             Self::SetQuota { .. } => FeatureLevel::VERSIONS_AND_NODE_MAPS,
             Self::Erasure(_) => ERASURE_LEVEL,
             Self::ConfirmLocks { .. } => LOCK_DIGEST_LEVEL,
+            Self::RenewOpenLease { .. } => FeatureLevel::GUARDED_ERASURE,
             Self::AcceptLoss(_) => FeatureLevel::BATCHED_REPAIR,
         }
     }

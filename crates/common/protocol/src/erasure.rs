@@ -150,6 +150,10 @@ pub struct SweepCause {
     /// The open leases from before a rollback. Their lost writes become "unknown" when they close.
     #[n(3)]
     pub rollback_lease_count: u32,
+    /// The last expiry of a lease whose segments are "unknown" until its gateway reports that an
+    /// election has lost none of its commits. From feature level 10.
+    #[n(4)]
+    pub unconfirmed_lease_index: Option<CommitIndex>,
 }
 
 /// What the removals do not cover.
@@ -160,7 +164,8 @@ pub struct RemovalCoverage {
     pub has_unlisted_grace_periods: bool,
     #[n(1)]
     pub sweep_cause: Option<SweepCause>,
-    /// Whether a lease that `rollback_lease_count` counts belongs to the caller's hospital.
+    /// Whether the caller's hospital has an open lease from before a rollback, or from before an
+    /// election that its gateway has not confirmed.
     #[n(2)]
     pub has_rollback_leases: bool,
     /// The commit that recorded a loss of locks of the caller's hospital, until `Command::ConfirmLocks`.

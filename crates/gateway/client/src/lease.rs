@@ -89,6 +89,13 @@ impl Lease {
         !self.is_invalid.load(Relaxed)
     }
 
+    fn build_opening(&self) -> Command {
+        Command::RenewLease {
+            lease: self.id,
+            incarnation: self.incarnation,
+        }
+    }
+
     fn needs_rotation(&self) -> bool {
         let request_count = self.request_count.load(Relaxed);
         let is_used = request_count > 0 || self.segment_count.load(Relaxed) > 0;
@@ -280,7 +287,8 @@ impl LeaseManager {
                 catalog.settle_registration().await?;
             }
             let lease = Arc::new(Lease::new(self.hospital, incarnation));
-            self.renew_lease(&lease).await?;
+            self.run_lease_command(&lease, lease.build_opening())
+                .await?;
             leases.push(lease.clone());
             self.current.send_replace(Some(lease));
         }
@@ -316,10 +324,10 @@ impl LeaseManager {
     }
 
     pub async fn renew_lease(&self, lease: &Lease) -> Result<(), CatalogError> {
-        let command = Command::RenewLease {
-            lease: lease.id,
-            incarnation: lease.incarnation,
-        };
+        let mut command = Command::RenewOpenLease { lease: lease.id };
+        if self.view.get_map().membership.feature_level < command.get_feature_level() {
+            command = lease.build_opening();
+        }
         self.run_lease_command(lease, command).await
     }
 

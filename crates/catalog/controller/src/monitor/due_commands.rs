@@ -37,7 +37,7 @@ impl Monitor {
         if view.state.header.limits != Limits::CURRENT {
             commands.push(InternalCommand::SetLimits(Limits::CURRENT));
         }
-        commands.extend(self.find_expired_leases(&view, now)?);
+        commands.extend(self.find_expired_leases(&view, now, unix_ms)?);
         commands.extend(self.build_findings_update(machine)?);
         if now >= self.next_release_time
             && let Some(releases) = self.find_releases(&view)
@@ -122,6 +122,7 @@ impl Monitor {
         &mut self,
         view: &View,
         now: Instant,
+        unix_ms: u64,
     ) -> StateResult<Option<InternalCommand>> {
         let mut renewals = BTreeMap::new();
         let mut expired_leases = Vec::new();
@@ -145,27 +146,36 @@ impl Monitor {
             running_gateways.insert(open.lease.gateway);
             check_lease(open.lease.id, open.renewed_at, timeout);
         }
-        let get_retention = |gateway| {
+        let grace_period = self.config.grace_period;
+        let mut overdue_leases = Vec::new();
+        for unclosed in view.list_unclosed_leases()? {
+            let (id, gateway) = (unclosed.lease.id, unclosed.lease.gateway);
+            let Some(expired_at) = unclosed.expired_at else {
+                continue;
+            };
+            // An open lease is no report: a command-line tool has the gateway's identity, not its record.
+            if unclosed.unconfirmed_election.is_some()
+                && unclosed.opened_at >= view.state.header.incarnation_started_at
+                && !self.checked_gateways.contains(&gateway)
+            {
+                continue;
+            }
+            let age_ms = unclosed
+                .expired_unix_ms
+                .map(|time| unix_ms.saturating_sub(time));
             if running_gateways.contains(&gateway)
                 || view.state.map.is_revoked(Identity::Gateway(gateway))
             {
-                timeout
-                    .saturating_mul(LEASE_RETENTION_FACTOR)
-                    .min(self.config.grace_period)
+                let retention = timeout.saturating_mul(LEASE_RETENTION_FACTOR);
+                check_lease(id, expired_at, retention.min(grace_period));
+            } else if age_ms.is_some_and(|age_ms| Duration::from_millis(age_ms) >= grace_period) {
+                // Elections restart the timer, and may be more frequent than `grace_period`.
+                overdue_leases.push((id, expired_at));
             } else {
-                self.config.grace_period
-            }
-        };
-        let branches = view.read_branches()?;
-        for (lease, indexes) in view.list_expired_leases()? {
-            // An election may have lost commits of the lease, and only its gateway can report that.
-            let awaits_report = indexes.start >= view.state.header.incarnation_started_at
-                && branches.has_start_within(indexes.clone())
-                && !running_gateways.contains(&lease.gateway);
-            if !awaits_report {
-                check_lease(lease.id, indexes.end, get_retention(lease.gateway));
+                check_lease(id, expired_at, grace_period);
             }
         }
+        expired_leases.extend(overdue_leases);
         self.lease_renewals = renewals;
         expired_leases.truncate(view.state.header.limits.cleanup_batch_size);
         Ok((!expired_leases.is_empty()).then_some(InternalCommand::ExpireLeases(expired_leases)))

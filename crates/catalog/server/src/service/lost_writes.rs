@@ -10,7 +10,7 @@ use coravel_protocol::catalog::{CatalogFailure, IncludedPositions, MAX_POSITION_
 use coravel_protocol::history::BranchPosition;
 use coravel_protocol::status::ClusterStatus;
 use coravel_types::{CatalogIncarnation, GatewayId, Identity};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 const MAX_REPORTING_GATEWAY_COUNT: usize = 4096;
 
@@ -89,6 +89,15 @@ pub async fn check_positions(
             monitor.handle_position_check(state, gateway)
         });
         update.await?;
+        let state = replica.state.clone();
+        let is_awaited = run_blocking(move || state.awaits_confirmation(gateway)).await;
+        if is_awaited.map_err(|error| replica.stop_with_error(error))? {
+            let branch = history.branches.get_last_branch().id;
+            let commands = vec![InternalCommand::ConfirmHistory { gateway, branch }];
+            run_internal_commands(replica, leadership.clock, commands)
+                .await
+                .map(drop)?;
+        }
     }
     let mut reported = reports.positions.lock();
     if reported.len() < MAX_REPORTING_GATEWAY_COUNT {
@@ -103,7 +112,7 @@ pub async fn add_loss_problems(
     status: &mut ClusterStatus,
 ) -> Result<(), CatalogFailure> {
     let history = CatalogHistory::read_state(replica).await?;
-    let mut losses = BTreeMap::new();
+    let mut losses = BTreeSet::new();
     for (&gateway, positions) in leadership.position_reports.positions.lock().iter() {
         let lost = positions
             .iter()

@@ -4,7 +4,9 @@ use super::ApplyTransaction;
 use crate::error::StateResult;
 use crate::keys::Key;
 use crate::records::{IndexRecord, SegmentKey, SegmentRecord};
+use crate::rollbacks::PossibleLoss;
 use crate::tables::*;
+use coravel_protocol::query::Verdict;
 use coravel_types::{CommitIndex, HospitalId};
 
 /// From feature level 5, ends the key in `GRACE_QUEUE` of a discarded part's segment. The report of
@@ -92,12 +94,7 @@ impl ApplyTransaction {
         let batch_size = self.state.header.limits.cleanup_batch_size;
         let elections = self
             .tables
-            .find_unconfirmed_elections(unconfirmed_hospitals)?;
-        // A restore removes the rollback reports, and the leases that show which may follow.
-        let restored_at = self
-            .get_rules()
-            .keeps_retained_parts_after_restore
-            .then_some(self.state.header.incarnation_started_at);
+            .find_unconfirmed_elections(&self.state, unconfirmed_hospitals)?;
         for entry in self
             .tables
             .list_due_entries(GRACE_QUEUE, through_unix_ms, batch_size)?
@@ -120,10 +117,14 @@ impl ApplyTransaction {
                 let election = elections.get(&lease.gateway.hospital);
                 Ok(election.is_some_and(|index| segment.lease.0 < index.0))
             };
-            let precedes_restore = restored_at.is_some_and(|index| segment.lease.0 < index.0);
-            if is_part
-                && (precedes_restore || self.tables.precedes_rollback_report(segment.lease)?)
-            {
+            let is_lost = || -> StateResult<bool> {
+                let loss = self.tables.find_possible_loss(&self.state, segment.lease)?;
+                // A restore removes the rollback reports, and the leases that show which may follow.
+                let counts_restore = self.get_rules().keeps_retained_parts_after_restore;
+                Ok(loss == Some(PossibleLoss::Rollback)
+                    || (loss == Some(PossibleLoss::Restore) && counts_restore))
+            };
+            if is_part && is_lost()? {
                 self.count_released_segment(segment)?;
                 self.tables.remove(SEGMENTS, &Key::for_segment(segment))?;
             } else if (is_part && awaits_report()?)
@@ -168,9 +169,16 @@ impl ApplyTransaction {
             .list_trimmable_entries(DEAD_QUEUE, through_unix_ms, batch_size)?
         {
             let segment = DEAD_QUEUE.decode_key(&entry.target_key, |key| key.read_segment())?;
-            // Without its row such a segment is unknown, so a node that returns later would keep it.
-            let is_row_kept = self.get_rules().keeps_dead_rows_after_lost_commits
-                && self.may_have_lost_completion(segment.lease)?;
+            // Otherwise a node that returns later would keep the segment.
+            let rules = self.get_rules();
+            let is_row_kept = if rules.keeps_dead_rows_of_expired_leases {
+                self.tables
+                    .get_default_verdict(&self.state, segment.lease)?
+                    != Verdict::Dead
+            } else {
+                rules.keeps_dead_rows_after_lost_commits
+                    && self.may_have_lost_completion(segment.lease)?
+            };
             let tables = &mut self.tables;
             tables.remove(DEAD_QUEUE, &entry.queue_key)?;
             if !is_row_kept {

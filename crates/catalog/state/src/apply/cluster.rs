@@ -8,10 +8,10 @@ use crate::lineage::LINEAGE_ROW;
 use crate::log_command::OwnerRelease;
 use crate::map_store::{find_held_slot, store_map};
 use crate::records::WriteOrder;
-use crate::rollbacks::ROLLBACKS_ROW;
+use crate::rollbacks::{CONFIRMATION_LEVEL, CONFIRMATIONS_ROW, ROLLBACKS_ROW};
 use crate::tables::{OPEN_LEASES, UPLOAD_QUEUE};
 use coravel_protocol::command::{CatalogPosition, Refusal};
-use coravel_protocol::history::Branch;
+use coravel_protocol::history::{Branch, BranchId};
 use coravel_types::*;
 use std::sync::Arc;
 
@@ -134,6 +134,23 @@ impl ApplyTransaction {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn confirm_history(
+        &mut self,
+        gateway: GatewayId,
+        branch: BranchId,
+    ) -> RequestResult<()> {
+        self.require_feature_level(CONFIRMATION_LEVEL)?;
+        if branch != self.state.branch {
+            return Ok(());
+        }
+        let mut confirmations = self.tables.read_gateway_indexes(CONFIRMATIONS_ROW)?;
+        confirmations.insert(gateway, self.get_index());
+        let key = Key::from_integer(CONFIRMATIONS_ROW.1);
+        Ok(self
+            .tables
+            .insert(CONFIRMATIONS_ROW.0, &key, &confirmations)?)
     }
 
     pub(super) fn start_restored_incarnation(

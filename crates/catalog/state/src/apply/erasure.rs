@@ -14,6 +14,7 @@ use coravel_protocol::erasure::{
     ERASURE_LEVEL, ErasureCommand, ErasureRequest, ErasureState, hash_erasure_chunk,
 };
 use coravel_protocol::events::{Action, Event, EventKind};
+use coravel_protocol::query::Verdict;
 use coravel_types::{ErasureId, HospitalId, Identity, SegmentId};
 
 /// Changing either limit needs a feature level.
@@ -169,7 +170,11 @@ impl ApplyTransaction {
     fn is_segment_kept(&self, segment: SegmentKey) -> StateResult<bool> {
         match self.tables.get(SEGMENTS, &Key::for_segment(segment))? {
             Some(row) => Ok(row.is_retained()),
-            None => self.may_have_lost_completion(segment.lease),
+            None => Ok(self.may_have_lost_completion(segment.lease)?
+                || self
+                    .tables
+                    .get_default_verdict(&self.state, segment.lease)?
+                    == Verdict::Unknown),
         }
     }
 

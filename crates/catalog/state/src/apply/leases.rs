@@ -23,6 +23,19 @@ impl ApplyTransaction {
             Some(_) => self.require_open_lease(gateway, id)?,
             None => self.open_lease(lease)?,
         };
+        self.record_renewal(number, lease)
+    }
+
+    pub(super) fn renew_open_lease(
+        &mut self,
+        gateway: GatewayId,
+        id: LeaseId,
+    ) -> RequestResult<()> {
+        let number = self.require_open_lease(gateway, id)?;
+        self.record_renewal(number, LeaseRecord { id, gateway })
+    }
+
+    fn record_renewal(&mut self, number: LeaseNumber, lease: LeaseRecord) -> RequestResult<()> {
         let renewed_at = self.get_index();
         let record = OpenLease { lease, renewed_at };
         Ok(self
@@ -127,11 +140,11 @@ impl ApplyTransaction {
 
     fn retain_expired_lease(&mut self, number: LeaseNumber) -> StateResult<()> {
         let marker = MarkerRecord {
-            order: WriteOrder::default(),
-            recorded_at: self.get_index(),
-            version_times: None,
-            marker_number: None,
-            date_before_tags: None,
+            recorded_unix_ms: self
+                .get_rules()
+                .dates_expired_leases
+                .then_some(self.unix_ms),
+            ..self.build_marker(WriteOrder::default())
         };
         self.tables
             .insert(MARKERS, &Key::for_expired_lease_marker(number), &marker)

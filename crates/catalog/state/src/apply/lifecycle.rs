@@ -26,7 +26,7 @@ impl ApplyTransaction {
         let (tables, hospital) = (&self.tables, request.hospital);
         let rules = tables.find_lifecycle(&self.state.header, hospital, bucket_name)?;
         if !rules.is_some_and(|rules| rules.revision == rules_revision && !rules.is_paused)
-            || tables.may_report_rollback(hospital)?
+            || tables.may_report_rollback(&self.state, hospital)?
         {
             return Err(Refusal::PreconditionFailed.into());
         }

@@ -67,9 +67,7 @@ impl ApplyTransaction {
         if !self.get_rules().records_lock_digests || record.require_object_lock().is_err() {
             return Ok(());
         }
-        let rollback_indexes = self.tables.read_rollback_reports()?.into_values();
-        let mut loss_indexes = rollback_indexes.chain([self.state.header.incarnation_started_at]);
-        if !loss_indexes.any(|index| record.number.0 < index.0) {
+        if record.number.0 >= self.tables.find_last_loss(&self.state.header, hospital)?.0 {
             return Ok(());
         }
         self.edit_lock_history(|history| {

@@ -181,6 +181,9 @@ impl ApplyTransaction {
             Command::RenewLease { lease, incarnation } => {
                 self.renew_lease(require_gateway(caller)?, *lease, *incarnation)
             }
+            Command::RenewOpenLease { lease } => {
+                self.renew_open_lease(require_gateway(caller)?, *lease)
+            }
             Command::RegisterSoftware(software) => self.register_software(caller, software),
             Command::FinalizeUpgrade { min_level } => self.finalize_upgrade(*min_level),
             Command::SetQuota {
@@ -346,6 +349,9 @@ impl ApplyTransaction {
             InternalCommand::StartBranch(branch) => self.start_branch(*branch),
             InternalCommand::SetEpochRecord(record) => self.set_epoch_record(record),
             InternalCommand::RecordRollback(gateway) => self.record_rollback(*gateway),
+            InternalCommand::ConfirmHistory { gateway, branch } => {
+                self.confirm_history(*gateway, *branch)
+            }
             InternalCommand::SetCatalogAddresses(addresses) => self.update_map(|map| {
                 map.membership.catalog_addresses = addresses.clone();
                 Ok(())

@@ -439,6 +439,7 @@ impl ApplyTransaction {
             version_times: None,
             marker_number: None,
             date_before_tags: None,
+            recorded_unix_ms: None,
         }
     }
 

@@ -57,6 +57,10 @@ pub(super) struct ApplyRules {
 
     /// A mutation that may add a lock changes its hospital's digest in `LockHistory`.
     pub records_lock_digests: bool,
+    /// The marker of an expired lease has the catalog's time.
+    pub dates_expired_leases: bool,
+    /// The row of a dead segment is trimmed only if the segment is dead without it.
+    pub keeps_dead_rows_of_expired_leases: bool,
 }
 
 impl ApplyRules {
@@ -98,6 +102,8 @@ impl ApplyRules {
             stores_inheritable_dates: level >= FeatureLevel::LIFECYCLE_AND_ERASURE,
 
             records_lock_digests: level >= LOCK_DIGEST_LEVEL,
+            dates_expired_leases: level >= FeatureLevel::GUARDED_ERASURE,
+            keeps_dead_rows_of_expired_leases: level >= FeatureLevel::GUARDED_ERASURE,
         }
     }
 }

@@ -9,6 +9,7 @@ use crate::keys::Key;
 use crate::records::{
     IndexRecord, LeaseNumber, LiveRecord, SegmentKey, SegmentRecord, UnnamedSegments,
 };
+use crate::rollbacks::PossibleLoss;
 use crate::tables::{GRACE_QUEUE, GROUP_INDEX, MARKERS, SEGMENTS, SUPERSEDE_QUEUE};
 use crate::validation::build_denial;
 use coravel_protocol::command::{Acknowledgement, Refusal, StoredManifest};
@@ -260,11 +261,12 @@ impl ApplyTransaction {
     }
 
     pub(super) fn may_have_lost_completion(&self, lease: LeaseNumber) -> StateResult<bool> {
-        let is_enabled = self.get_rules().keeps_parts_from_before_restore;
-        Ok(
-            (is_enabled && lease.0 < self.state.header.incarnation_started_at.0)
-                || self.tables.precedes_rollback_report(lease)?,
-        )
+        Ok(match self.tables.find_possible_loss(&self.state, lease)? {
+            Some(PossibleLoss::Rollback) => true,
+            Some(PossibleLoss::Restore) => self.get_rules().keeps_parts_from_before_restore,
+            // The part's grace period does not end before the report.
+            Some(PossibleLoss::UnconfirmedElection) | None => false,
+        })
     }
 
     fn make_segment_unknown(&mut self, segment: SegmentKey) -> StateResult<()> {

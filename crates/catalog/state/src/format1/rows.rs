@@ -218,5 +218,5 @@ define_frozen! {
     struct MarkerRecord => live::MarkerRecord {
         order: WriteOrder,
         recorded_at: CommitIndex,
-    } with { version_times: None, marker_number: None, date_before_tags: None }
+    } with { version_times: None, marker_number: None, date_before_tags: None, recorded_unix_ms: None }
 }

@@ -7,15 +7,15 @@ use crate::keys::Key;
 use crate::lineage::Lineage;
 use crate::maintenance::{MaintenanceEnds, MaintenanceTurns};
 use crate::map_store::has_stored_version;
-use crate::records::{LeaseRecord, OpenLease};
+use crate::records::OpenLease;
+use crate::rollbacks::UnclosedLease;
 use crate::tables::*;
 use crate::view::View;
 use coravel_protocol::events::Loss;
 use coravel_protocol::process::ProcessRecord;
 use coravel_protocol::usage::HospitalUsage;
-use coravel_types::{ClusterMap, CommitIndex, GatewayId, HospitalId, Identity, NodeId, SegmentId};
+use coravel_types::{ClusterMap, GatewayId, HospitalId, Identity, NodeId, SegmentId};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 /// A queue of rows in the order of the catalog's time, which a cleanup command consumes.
 #[derive(Clone, Copy, Debug)]
@@ -87,8 +87,8 @@ impl View {
         Ok(rows.into_iter().map(|(_, open)| open).collect())
     }
 
-    pub fn list_expired_leases(&self) -> StateResult<Vec<(LeaseRecord, Range<CommitIndex>)>> {
-        self.tables.list_expired_leases()
+    pub fn list_unclosed_leases(&self) -> StateResult<Vec<UnclosedLease>> {
+        self.tables.list_unclosed_leases(&self.state)
     }
 
     /// Every gateway opens a lease when it starts. Open leases are few, so they are searched first.

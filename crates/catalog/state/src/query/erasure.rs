@@ -4,9 +4,8 @@ use super::lookup::LeaseCache;
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::records::LeaseNumber;
-use crate::tables::{
-    BUCKETS, ERASURE_SEGMENTS, ERASURES, GRACE_QUEUE, OPEN_LEASES, REMOVALS, SUPERSEDE_QUEUE,
-};
+use crate::rollbacks::{PossibleLoss, records_confirmations};
+use crate::tables::{BUCKETS, ERASURE_SEGMENTS, ERASURES, GRACE_QUEUE, REMOVALS, SUPERSEDE_QUEUE};
 use crate::validation::{check_feature_level, require_gateway, validate_bucket};
 use crate::view::View;
 use coravel_protocol::erasure::{
@@ -94,9 +93,22 @@ impl View {
             }
             None => false,
         };
-        let hospitals = self.list_rollback_lease_hospitals()?;
+        let (mut hiding_hospitals, mut rollback_lease_count) = (Vec::new(), 0);
+        let mut unconfirmed_lease_index = None;
+        for unclosed in tables.list_unclosed_leases(&self.state)? {
+            let loss = tables.find_possible_loss(&self.state, LeaseNumber(unclosed.opened_at.0))?;
+            let is_unconfirmed =
+                records_confirmations(&self.state) && unclosed.unconfirmed_election.is_some();
+            if unclosed.expired_at.is_none() && (loss.is_some() || is_unconfirmed) {
+                hiding_hospitals.push(unclosed.lease.gateway.hospital);
+                rollback_lease_count += u32::from(loss.is_some());
+            } else if loss == Some(PossibleLoss::UnconfirmedElection) && is_unconfirmed {
+                unconfirmed_lease_index = unconfirmed_lease_index.max(unclosed.expired_at);
+            }
+        }
         let cause = SweepCause {
-            rollback_lease_count: hospitals.len() as u32,
+            rollback_lease_count,
+            unconfirmed_lease_index,
             restored_incarnation: header.is_restored().then_some(header.incarnation),
             rollback_index: tables.read_rollback_reports()?.into_values().max(),
             // An earlier sweep would miss the segments whose grace periods have not ended.
@@ -106,25 +118,11 @@ impl View {
         let history = &self.state.lock_history;
         Ok(RemovalCoverage {
             has_unlisted_grace_periods,
-            has_rollback_leases: hospital.is_some_and(|hospital| hospitals.contains(&hospital)),
+            has_rollback_leases: hospital
+                .is_some_and(|hospital| hiding_hospitals.contains(&hospital)),
             locks_lost_at: hospital.and_then(|hospital| history.find_unconfirmed_loss(hospital)),
             sweep_cause: (cause != SweepCause::default()).then_some(cause),
         })
-    }
-
-    /// Returns the hospital of each open lease that precedes a report of a rollback.
-    fn list_rollback_lease_hospitals(&self) -> StateResult<Vec<HospitalId>> {
-        let mut hospitals = Vec::new();
-        if self.tables.read_rollback_reports()?.is_empty() {
-            return Ok(hospitals);
-        }
-        for (key, open) in self.tables.list_all_rows(OPEN_LEASES)? {
-            let number = OPEN_LEASES.decode_key(&key, |key| key.read_integer())?;
-            if self.tables.precedes_rollback_report(LeaseNumber(number))? {
-                hospitals.push(open.lease.gateway.hospital);
-            }
-        }
-        Ok(hospitals)
     }
 
     pub(super) fn list_erasure_requests(

@@ -22,14 +22,10 @@ impl Tables {
         let Some(FirstField(revision)) = self.get(revisions, &key)? else {
             return Ok(None);
         };
-        let reports = self.read_rollback_reports()?.into_iter();
-        let mut loss_indexes = reports
-            .filter_map(|(gateway, index)| (gateway.hospital == hospital).then_some(index))
-            .chain([header.incarnation_started_at]);
         Ok(Some(LifecycleEntry {
             bucket: bucket.to_owned(),
             revision,
-            is_paused: loss_indexes.any(|index| revision < index),
+            is_paused: revision < self.find_last_loss(header, hospital)?,
         }))
     }
 }

@@ -4,9 +4,7 @@ use super::lookup::LeaseCache;
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::records::{LiveRecord, NameRecord, SegmentKey, SegmentRecord};
-use crate::tables::{
-    BUCKETS, ERASED_SEGMENTS, MARKERS, NAMES, OPEN_LEASES, SEGMENTS, SUPERSEDE_QUEUE,
-};
+use crate::tables::{BUCKETS, ERASED_SEGMENTS, NAMES, SEGMENTS, SUPERSEDE_QUEUE};
 use crate::validation::{build_denial, check_range, require_gateway};
 use crate::view::View;
 use coravel_protocol::query::{LiveSegment, SampleSegments, Verdict};
@@ -48,17 +46,11 @@ impl View {
                 .get(ERASED_SEGMENTS, &Key::from_bytes(&id.to_bytes()))?;
             return Ok(erasure.map_or(Verdict::Unknown, |()| Verdict::Dead));
         };
-        let lease_key = Key::from_integer(key.lease.0);
-        let marker_key = Key::for_expired_lease_marker(key.lease);
         Ok(match self.tables.get(SEGMENTS, &Key::for_segment(key))? {
             Some(SegmentRecord::Live(record)) => Verdict::Live(record.to_live_segment(id)),
             Some(SegmentRecord::Retained | SegmentRecord::Charged(_)) => Verdict::Retained,
             Some(SegmentRecord::Dead) => Verdict::Dead,
-            None if key.lease.0 < self.state.header.incarnation_started_at.0 => Verdict::Unknown,
-            None if self.tables.get(OPEN_LEASES, &lease_key)?.is_some() => Verdict::Retained,
-            None if self.tables.precedes_rollback_report(key.lease)? => Verdict::Unknown,
-            None if self.tables.get(MARKERS, &marker_key)?.is_some() => Verdict::Retained,
-            None => Verdict::Dead,
+            None => self.tables.get_default_verdict(&self.state, key.lease)?,
         })
     }
 

@@ -29,6 +29,7 @@ mod node_maps;
 mod objects;
 mod ordering;
 mod placement;
+mod possible_losses;
 mod reachability;
 mod rebuild_tail;
 mod scopes;

@@ -636,15 +636,25 @@ fn gateway_that_returns_within_the_grace_period_has_time_to_retain_its_segments(
 }
 
 #[test]
-fn lease_that_spans_an_election_keeps_its_segments_until_its_gateway_runs_again() {
+fn lease_that_spans_an_election_keeps_its_segments_until_its_gateway_reports() {
     for (has_report, expected) in [(false, Verdict::Dead), (true, Verdict::Unknown)] {
         let (mut leader, segment) = elect_leader_beside_open_lease();
-        run_gateway(&mut leader, GATEWAY.index + 1);
+        // A command-line tool opens leases too, and makes no complete report.
+        run_gateway(&mut leader, GATEWAY.index);
         assert_eq!(leader.harness.get_verdict(segment), Verdict::Retained);
         if has_report {
             let report = InternalCommand::RecordRollback(GATEWAY);
             leader.harness.apply_internal(report).unwrap();
         }
+        let registration = Command::RegisterSoftware(SoftwareVersion {
+            feature_levels: FeatureRange::READABLE,
+            ..SoftwareVersion::get_own()
+        });
+        leader.harness.apply_client(CALLER, registration).unwrap();
+        leader
+            .monitor
+            .handle_position_check(&leader.harness.machine, GATEWAY)
+            .unwrap();
         run_gateway(&mut leader, GATEWAY.index);
         assert_eq!(leader.harness.get_verdict(segment), expected);
     }
