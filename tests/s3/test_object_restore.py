@@ -1,12 +1,14 @@
 """`coravel object restore`."""
 
 import os
+import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 
 import pytest
 
-from cluster import expect_error
+from cluster import BINARY, PREVIOUS_BINARY, expect_error, run_command, start_cluster
 from samples import list_keys, list_versions, put_version, read_object, set_versioning
 
 
@@ -159,3 +161,52 @@ def test_changes_are_audited_before_and_after_they_are_made(cluster, s3, version
     assert [[record[field] for field in fields] for record in records if record["method"] == "COMMAND"] == [
         ["RestoreObjects", os.geteuid(), ["new", "old"], [None, version_id], status] for status in [None, 200]
     ]
+
+
+def test_suspension_stops_the_restore_and_removes_no_null_version(cluster, s3, bucket):
+    set_versioning(s3, bucket, "Suspended")
+    empty_time = read_time()
+    # The command prints more than a pipe holds, so it cannot end before its output is read.
+    keys = [f"{index:03}{'k' * 1000}" for index in range(300)]
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda key: put_version(s3, bucket, key), keys))
+    set_versioning(s3, bucket)
+    arguments = [f"s3://{bucket}", "--to", empty_time, "--config", cluster.get_gateway()["config_file"]]
+    command = [BINARY, "object", "restore", *arguments]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as restore:
+        assert restore.stdout.readline().startswith("delete")
+        set_versioning(s3, bucket, "Suspended")
+        _, error = restore.communicate()
+    assert len(list_versions(s3, bucket)) == len(keys)
+    assert restore.returncode == 1
+    assert "versioning is not enabled" in error
+
+
+def test_null_version_gets_no_delete_marker_before_the_finalization():
+    with start_cluster("--gateways", 1, binary=PREVIOUS_BINARY) as cluster:
+        s3, bucket = cluster.create_client(), cluster.create_bucket()
+        set_versioning(s3, bucket, "Suspended")
+        empty_time = read_time()
+        put_version(s3, bucket, "null")
+        set_versioning(s3, bucket)
+        put_version(s3, bucket, "unique")
+        arguments = [f"s3://{bucket}", "--to", empty_time, "--config", cluster.get_gateway()["config_file"]]
+        with pytest.raises(AssertionError, match='skip "null": it has a null version'):
+            run_command(BINARY, "object", "restore", *arguments)
+        assert list_keys(s3, bucket) == ["null"]
+
+
+def test_later_null_version_does_not_count_as_the_replaced_one(cluster, s3, bucket):
+    name = {"Bucket": bucket, "Key": "k"}
+    put_version(s3, bucket, "k", b"intact")
+    set_versioning(s3, bucket)
+    for index in range(17):
+        s3.delete_object(**name, VersionId=s3.delete_object(**name)["VersionId"])
+        if index == 0:
+            intact_time = read_time()
+    for status, body in [("Suspended", b"later"), ("Enabled", b"latest")]:
+        set_versioning(s3, bucket, status)
+        put_version(s3, bucket, "k", body)
+    with pytest.raises(AssertionError, match='skip "k": its version of that time has been removed or replaced'):
+        restore_location(cluster, bucket, intact_time)
+    assert read_bucket(s3, bucket) == {"k": b"latest"}

@@ -7,7 +7,7 @@ use crate::command::{ObjectName, Precondition};
 use crate::lifecycle::Expiry;
 use crate::ticket::{TicketScope, TicketTime};
 use bytes::Bytes;
-use coravel_types::{CommitIndex, ManifestSummary, VersionId, tagged};
+use coravel_types::{CommitIndex, FeatureLevel, ManifestSummary, VersionId, tagged};
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use std::{fmt, str::FromStr};
@@ -251,6 +251,13 @@ pub enum VersionChange {
         #[n(0)]
         expected_position: TicketTime,
     },
+    /// From feature level 10. Adds a delete marker, under the conditions of `Promote`. Unlike a
+    /// deletion, it is refused while versioning is suspended, and so never replaces the null version.
+    #[n(460)]
+    AddDeleteMarker {
+        #[n(0)]
+        expected_position: TicketTime,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -299,6 +306,22 @@ pub enum VersionOperation {
 }
 
 impl VersionOperation {
+    /// Returns the lowest level at which the operation may be sent and logged.
+    pub fn get_feature_level(&self) -> FeatureLevel {
+        match self {
+            Self::ChangeVersion {
+                change: VersionChange::AddDeleteMarker { .. },
+                ..
+            } => FeatureLevel::GUARDED_ERASURE,
+            Self::Expire { .. }
+            | Self::ChangeBucket {
+                change: BucketChange::DeleteUnconfigured { .. },
+                ..
+            } => FeatureLevel::LIFECYCLE_AND_ERASURE,
+            _ => FeatureLevel::VERSIONS_AND_NODE_MAPS,
+        }
+    }
+
     pub fn build_scope(&self) -> TicketScope {
         match self {
             Self::ChangeBucket { bucket, .. } => TicketScope::Bucket(bucket.clone()),

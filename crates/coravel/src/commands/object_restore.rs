@@ -61,6 +61,9 @@ impl Summary {
             }
             RestoreOutcome::Unauthentic => "its version of that time fails authentication",
             RestoreOutcome::ChangedConcurrently => "it was changed during the restore",
+            RestoreOutcome::UpgradeRequired => {
+                "it has a null version, and its delete marker needs `coravel upgrade finalize`"
+            }
         };
         self.failed_count += 1;
         Some(format!("skip {key:?}: {reason}"))

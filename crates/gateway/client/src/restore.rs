@@ -35,6 +35,9 @@ pub enum RestoreOutcome {
     Unauthentic,
     /// The key was changed during the restore, and keeps that change.
     ChangedConcurrently,
+    /// The key needs a delete marker, and has a null version. Below feature level 10, a suspension of
+    /// versioning could make the marker replace that version. The key is unchanged.
+    UpgradeRequired,
 }
 
 /// What a restore will do with one key.
@@ -51,6 +54,7 @@ struct KeyHistory {
     latest: ListedVersion,
     /// The latest version at the requested time.
     target: Option<ListedVersion>,
+    has_null_version: bool,
 }
 
 /// A restore in progress. Call `plan_page` until it returns `None`, and `apply_plans` for each page.
@@ -62,6 +66,8 @@ pub struct Restore<'a> {
     /// The keys of `periods` that a page has included.
     planned_keys: BTreeSet<String>,
     history_start_unix_ms: Option<u64>,
+    /// Whether the cluster's feature level has `VersionChange::AddDeleteMarker`.
+    has_marker_command: bool,
     stage: Stage,
     /// The last listed key, which may continue on the next page.
     unfinished: Option<KeyHistory>,
@@ -82,7 +88,8 @@ fn was_latest_at(version: &ListedVersion, time_unix_ms: u64) -> bool {
 }
 
 impl KeyHistory {
-    fn plan_outcome(&self, request: &RestoreRequest, has_period: bool) -> RestoreOutcome {
+    fn plan_outcome(&self, restore: &Restore, has_period: bool) -> RestoreOutcome {
+        let request = restore.request;
         let existed = has_period || self.latest.history.key_created_unix_ms <= request.time_unix_ms;
         match &self.target {
             None if existed => RestoreOutcome::VersionMissing,
@@ -93,6 +100,9 @@ impl KeyHistory {
             Some(target) if !target.is_delete_marker => RestoreOutcome::Restored(target.name),
             _ if self.latest.is_delete_marker || request.keeps_new_keys => {
                 RestoreOutcome::Unchanged
+            }
+            _ if self.has_null_version && !restore.has_marker_command => {
+                RestoreOutcome::UpgradeRequired
             }
             _ => RestoreOutcome::Deleted,
         }
@@ -107,18 +117,18 @@ impl<'a> Restore<'a> {
             let reason = "a restore needs the bucket's versioning to be enabled".into();
             return Err(Refusal::InvalidRequest { reason }.into());
         }
+        let level = client.refresh_map().await?.membership.feature_level;
         let mut restore = Self {
             client,
             request,
             periods: BTreeMap::new(),
             planned_keys: BTreeSet::new(),
             history_start_unix_ms: None,
+            has_marker_command: level >= FeatureLevel::GUARDED_ERASURE,
             stage: Stage::Versions { cursor: None },
             unfinished: None,
         };
-        if client.refresh_map().await?.membership.feature_level
-            >= FeatureLevel::LIFECYCLE_AND_ERASURE
-        {
+        if level >= FeatureLevel::LIFECYCLE_AND_ERASURE {
             restore.load_periods().await?;
         }
         Ok(restore)
@@ -183,16 +193,21 @@ impl<'a> Restore<'a> {
         let cursor = last.map(|last| (last.object.key.clone(), last.build_cursor()));
         let mut histories = Vec::from_iter(self.unfinished.take());
         for version in page.entries {
-            let is_target = was_latest_at(&version, request.time_unix_ms)
-                || self.periods.get(&version.object.key) == Some(&Some(version.name));
+            // A later null version has the name of the one in the period.
+            let has_period = self.periods.get(&version.object.key) == Some(&Some(version.name))
+                && version.get_written_unix_ms() <= request.time_unix_ms;
+            let is_target = has_period || was_latest_at(&version, request.time_unix_ms);
+            let has_null_version = version.name == VersionName::Null;
             let target = is_target.then(|| version.clone());
             match histories.last_mut() {
                 Some(history) if history.latest.object.key == version.object.key => {
                     history.target = history.target.take().or(target);
+                    history.has_null_version |= has_null_version;
                 }
                 _ => histories.push(KeyHistory {
                     latest: version,
                     target,
+                    has_null_version,
                 }),
             }
         }
@@ -209,7 +224,7 @@ impl<'a> Restore<'a> {
             }
             KeyPlan {
                 key,
-                outcome: history.plan_outcome(request, has_period),
+                outcome: history.plan_outcome(self, has_period),
                 latest: Some(history.latest),
             }
         });
@@ -255,6 +270,14 @@ impl<'a> Restore<'a> {
             key: plan.key.clone(),
         };
         let result = match (plan.outcome, &plan.latest) {
+            (RestoreOutcome::Deleted, Some(latest)) if self.has_marker_command => {
+                let change = VersionChange::AddDeleteMarker {
+                    expected_position: latest.position,
+                };
+                self.client
+                    .change_version(&name, Some(latest.name), change)
+                    .await
+            }
             (RestoreOutcome::Deleted, Some(latest)) => {
                 let precondition = Precondition::Version(latest.object.info.version);
                 let deletion =
@@ -275,7 +298,11 @@ impl<'a> Restore<'a> {
         match result {
             Err(
                 ClientError::OrderUnknown
-                | ClientError::Refused(Refusal::PreconditionFailed | Refusal::NoSuchVersion),
+                | ClientError::Refused(
+                    Refusal::PreconditionFailed
+                    | Refusal::NoSuchVersion
+                    | Refusal::DeleteMarker { .. },
+                ),
             ) => Ok(RestoreOutcome::ChangedConcurrently),
             result => result.map(|()| plan.outcome),
         }

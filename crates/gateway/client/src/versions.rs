@@ -32,6 +32,12 @@ pub struct ListedVersion {
 }
 
 impl ListedVersion {
+    /// Returns the date of its write. `object.info` has the date at which it last became the latest.
+    pub fn get_written_unix_ms(&self) -> u64 {
+        let first_period = self.history.ended_periods.first();
+        first_period.map_or(self.object.info.modified_unix_ms, |&(start, _)| start)
+    }
+
     /// Returns the `after_version` with which a listing continues behind this version, even if it
     /// is removed meanwhile. It equals `name`, unless that is null or the version has been promoted.
     pub fn build_cursor(&self) -> VersionName {

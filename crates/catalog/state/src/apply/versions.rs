@@ -178,6 +178,10 @@ impl ApplyTransaction {
             &VersionChange::Promote { expected_position } => {
                 return self.promote_version(request, bucket, key, record, expected_position);
             }
+            &VersionChange::AddDeleteMarker { expected_position } => {
+                let change = self.check_key_restore(request, bucket, key, expected_position)?;
+                return Ok(self.delete_key(request, change)?);
+            }
         }
         self.check_follows_version(request, &bucket, key, &record)?;
         if !matches!(selector, Some(VersionName::Unique { .. })) {
@@ -206,6 +210,24 @@ impl ApplyTransaction {
         Ok(request.check_follows_date(self.find_signed_date(request, &date_key)?)?)
     }
 
+    /// Checks the conditions under which a restore has planned its change of `key`.
+    fn check_key_restore<'k>(
+        &mut self,
+        request: &Request,
+        bucket: BucketRecord,
+        key: &'k str,
+        expected_position: TicketTime,
+    ) -> RequestResult<KeyChange<'k>> {
+        let is_enabled = bucket.versioning.is_some_and(|state| state.is_enabled);
+        ensure_valid!(is_enabled, "the bucket's versioning is not enabled");
+        let change = self.check_key_change(request, bucket, key, Precondition::None)?;
+        let position = change.latest.as_ref().map(ObjectRecord::get_position);
+        if position != Some(expected_position) {
+            return Err(Refusal::PreconditionFailed.into());
+        }
+        Ok(change)
+    }
+
     fn promote_version(
         &mut self,
         request: &Request,
@@ -214,13 +236,7 @@ impl ApplyTransaction {
         record: ObjectRecord,
         expected_position: TicketTime,
     ) -> RequestResult<()> {
-        let is_enabled = bucket.versioning.is_some_and(|state| state.is_enabled);
-        ensure_valid!(is_enabled, "the bucket's versioning is not enabled");
-        let change = self.check_key_change(request, bucket, key, Precondition::None)?;
-        let position = change.latest.as_ref().map(ObjectRecord::get_position);
-        if position != Some(expected_position) {
-            return Err(Refusal::PreconditionFailed.into());
-        }
+        let change = self.check_key_restore(request, bucket, key, expected_position)?;
         if record.is_current_object() {
             return Ok(());
         }

@@ -272,3 +272,25 @@ fn removed_key_is_named_until_its_period_is_trimmed() {
         (vec![], catalog.date_unix_ms)
     );
 }
+
+#[test]
+fn delete_marker_of_a_restore_needs_enabled_versioning_at_its_commit() {
+    let mut catalog = VersionHarness::with_level(FeatureLevel::LIFECYCLE_AND_ERASURE);
+    catalog.set_versioning(false).unwrap();
+    let name = catalog.put_version("a");
+    let expected_position = catalog.list_all_versions(10)[0].position;
+    let add_marker = |catalog: &mut VersionHarness| {
+        let change = VersionChange::AddDeleteMarker { expected_position };
+        catalog.change_version("a", Some(name), change)
+    };
+    assert_invalid(add_marker(&mut catalog), "upgrade finalize");
+    let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::GUARDED_ERASURE);
+    catalog.harness.apply_internal(command).unwrap();
+    assert_invalid(add_marker(&mut catalog), "versioning is not enabled");
+    catalog.set_versioning(true).unwrap();
+    add_marker(&mut catalog).unwrap();
+    assert_eq!(add_marker(&mut catalog), Err(Refusal::PreconditionFailed));
+    let entries = catalog.list_all_versions(10);
+    let marker_flags = Vec::from_iter(entries.iter().map(|entry| entry.is_delete_marker));
+    assert_eq!(marker_flags, [true, false]);
+}
