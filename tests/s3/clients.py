@@ -1,4 +1,4 @@
-"""Runs aws-cli and mc against a cluster's first gateway. `key` replaces the cluster's access key."""
+"""Runs aws-cli, mc and rclone against a cluster's first gateway. `key` replaces the cluster's access key."""
 
 import json
 import os
@@ -38,3 +38,18 @@ def run_mc(cluster: Cluster, *arguments: object, key: AccessKey = None) -> str:
     ca_file = cluster.description["s3"]["ca_file"]
     variables = {"SSL_CERT_FILE": ca_file} if ca_file else {}
     return run_command("mc", *arguments, env=create_environment(cluster, key, **variables))
+
+
+def run_rclone(cluster: Cluster, *arguments: object) -> str:
+    """The gateway is the remote `store`."""
+    settings = cluster.description["s3"]
+    environment = os.environ | {
+        "RCLONE_CONFIG": os.devnull,
+        "RCLONE_CONFIG_STORE_TYPE": "s3",
+        "RCLONE_CONFIG_STORE_PROVIDER": "Other",
+        "RCLONE_CONFIG_STORE_ENDPOINT": cluster.get_gateway()["s3_endpoint"],
+        "RCLONE_CONFIG_STORE_ACCESS_KEY_ID": settings["access_key"],
+        "RCLONE_CONFIG_STORE_SECRET_ACCESS_KEY": settings["secret_key"],
+    }
+    ca_arguments = ["--ca-cert", settings["ca_file"]] if settings["ca_file"] else []
+    return run_command("rclone", *ca_arguments, *arguments, env=environment)

@@ -1,6 +1,8 @@
 """Object contents for the tests."""
 
 import random
+import time
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -55,3 +57,11 @@ def list_versions(s3: Any, bucket: str, kind: str = "Versions", **options: Any) 
     """Return the key and ID of each of the `Versions` or `DeleteMarkers`."""
     pages = s3.get_paginator("list_object_versions").paginate(Bucket=bucket, **options)
     return [(entry["Key"], entry["VersionId"]) for page in pages for entry in page.get(kind, [])]
+
+
+def read_time() -> str:
+    """Return a time that separates the dates of earlier and later requests."""
+    time.sleep(0.3)
+    text = f"{datetime.now(UTC):%Y-%m-%dT%H:%M:%S.%fZ}"
+    time.sleep(0.3)
+    return text

@@ -4,19 +4,11 @@ import os
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, datetime
 
 import pytest
 
 from cluster import BINARY, PREVIOUS_BINARY, expect_error, run_command, start_cluster
-from samples import list_keys, list_versions, put_version, read_object, set_versioning
-
-
-def read_time():
-    time.sleep(0.3)
-    text = f"{datetime.now(UTC):%Y-%m-%dT%H:%M:%S.%fZ}"
-    time.sleep(0.3)
-    return text
+from samples import list_keys, list_versions, put_version, read_object, read_time, set_versioning
 
 
 def read_bucket(s3, bucket):

@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import pytest
 
 import clients
-from clients import create_environment
+from clients import create_environment, run_rclone
 from cluster import run_command
 from samples import generate_bytes, list_keys, load_dicom_files
 
@@ -67,27 +67,14 @@ def test_aws_cli(each_cluster, source_directory, tmp_path):
 
 
 def test_rclone(each_cluster, source_directory, tmp_path):
-    settings = each_cluster.description["s3"]
-    environment = os.environ | {
-        "RCLONE_CONFIG": os.devnull,
-        "RCLONE_CONFIG_STORE_TYPE": "s3",
-        "RCLONE_CONFIG_STORE_PROVIDER": "Other",
-        "RCLONE_CONFIG_STORE_ENDPOINT": each_cluster.get_gateway()["s3_endpoint"],
-        "RCLONE_CONFIG_STORE_ACCESS_KEY_ID": settings["access_key"],
-        "RCLONE_CONFIG_STORE_SECRET_ACCESS_KEY": settings["secret_key"],
-    }
-
-    def run_rclone(*arguments):
-        return run_command("rclone", *list_ca_arguments(each_cluster, "--ca-cert"), *arguments, env=environment)
-
-    run_rclone("copy", source_directory, "store:rclone/a")
-    run_rclone("check", source_directory, "store:rclone/a")
-    run_rclone("move", "store:rclone/a", "store:rclone/b")
-    run_rclone("touch", "store:rclone/b/empty")
-    run_rclone("copy", "store:rclone/b", tmp_path)
+    run_rclone(each_cluster, "copy", source_directory, "store:rclone/a")
+    run_rclone(each_cluster, "check", source_directory, "store:rclone/a")
+    run_rclone(each_cluster, "move", "store:rclone/a", "store:rclone/b")
+    run_rclone(each_cluster, "touch", "store:rclone/b/empty")
+    run_rclone(each_cluster, "copy", "store:rclone/b", tmp_path)
     assert hash_files(tmp_path) == hash_files(source_directory)
-    run_rclone("purge", "store:rclone")
-    assert "rclone" not in run_rclone("lsd", "store:")
+    run_rclone(each_cluster, "purge", "store:rclone")
+    assert "rclone" not in run_rclone(each_cluster, "lsd", "store:")
 
 
 def test_restic(each_cluster, source_directory, tmp_path):

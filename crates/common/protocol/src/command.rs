@@ -131,16 +131,16 @@ impl Command {
     /// Returns the lowest level at which the command may be sent and logged.
     pub fn get_feature_level(&self) -> FeatureLevel {
         match self {
+            Self::Mutate(mutation)
+                if let Operation::Versions(operation) = &mutation.operation
+                    && operation.get_feature_level() >= FeatureLevel::LIFECYCLE_AND_ERASURE =>
+            {
+                operation.get_feature_level()
+            }
             Self::Mutate(mutation) if mutation.needs_sealed_names() => {
                 FeatureLevel::LIFECYCLE_AND_ERASURE
             }
             Self::AddNameKeyCopies { .. } => FeatureLevel::LIFECYCLE_AND_ERASURE,
-            Self::Mutate(mutation)
-                if mutation.operation.is_unconfigured_bucket_deletion()
-                    || mutation.operation.is_expiry() =>
-            {
-                FeatureLevel::LIFECYCLE_AND_ERASURE
-            }
             Self::Mutate(mutation) if mutation.operation.needs_versions() => {
                 FeatureLevel::VERSIONS_AND_NODE_MAPS
             }
@@ -476,10 +476,6 @@ impl Operation {
                 ..
             })
         )
-    }
-
-    pub fn is_expiry(&self) -> bool {
-        matches!(self, Self::Versions(VersionOperation::Expire { .. }))
     }
 
     /// Returns whether it can lock an existing version, or enables Object Lock. The lock of a new

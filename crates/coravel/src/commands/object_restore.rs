@@ -6,15 +6,16 @@ use anyhow::{Result, bail, ensure};
 use clap::Args;
 use coravel_client::{Client, Restore, RestoreOutcome, RestoreRequest};
 use coravel_s3::{AuditedAction, CommandAudit};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 #[derive(Args)]
 pub struct RestoreArguments {
     #[arg(value_name = "s3://BUCKET[/PREFIX]", value_parser = parse_prefix_url)]
     location: (String, String),
-    /// The point in time, in UTC, such as 2030-01-31T08:00:00Z
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339)]
-    to: SystemTime,
+    /// The point in time, in UTC, such as 2030-01-31T08:00:00.250Z. Without a fraction, it includes
+    /// its whole second
+    #[arg(long, value_name = "TIME", value_parser = parse_point_in_time)]
+    to: u64,
     /// Keep the keys that were created or written again after being absent at that time
     #[arg(long)]
     keep_new_keys: bool,
@@ -38,6 +39,13 @@ fn parse_prefix_url(url: &str) -> Result<(String, String), &'static str> {
     let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
     let location = (!bucket.is_empty()).then(|| (bucket.into(), prefix.into()));
     location.ok_or("expected s3://BUCKET or s3://BUCKET/PREFIX")
+}
+
+/// Returns Unix milliseconds. `Last-Modified` omits them, and must select its version too.
+fn parse_point_in_time(text: &str) -> Result<u64> {
+    let time = humantime::parse_rfc3339(text)?;
+    let unix_ms = time.duration_since(UNIX_EPOCH)?.as_millis() as u64;
+    Ok(unix_ms + if text.contains('.') { 0 } else { 999 })
 }
 
 impl Summary {
@@ -141,12 +149,11 @@ fn check_history_start(start_unix_ms: Option<u64>, time_unix_ms: u64) -> Result<
 
 impl RestoreArguments {
     pub async fn run_command(self) -> Result<()> {
-        ensure!(self.to <= SystemTime::now(), "--to is in the future");
         let (bucket, prefix) = self.location;
         let request = RestoreRequest {
             bucket,
             prefix,
-            time_unix_ms: self.to.duration_since(UNIX_EPOCH)?.as_millis() as u64,
+            time_unix_ms: self.to,
             keeps_new_keys: self.keep_new_keys,
         };
         let audit = (!self.dry_run)

@@ -3,8 +3,9 @@
 
 use crate::{Client, ClientError, ListedVersion, Result};
 use coravel_protocol::command::{ObjectName, Precondition, Refusal};
-use coravel_protocol::query::{ListKeyPeriods, ListRange};
+use coravel_protocol::query::{GetBucket, ListKeyPeriods, ListRange};
 use coravel_protocol::versions::{VersionChange, VersionName};
+use coravel_runtime::read_wall_clock_ms;
 use coravel_types::FeatureLevel;
 use futures::{StreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
@@ -112,8 +113,16 @@ impl KeyHistory {
 impl<'a> Restore<'a> {
     pub async fn start(client: &'a Client, request: &'a RestoreRequest) -> Result<Self> {
         client.require_versions().await?;
-        let versioning = client.get_bucket(&request.bucket).await?.versioning;
-        if !versioning.is_some_and(|versioning| versioning.is_enabled) {
+        let bucket = request.bucket.clone();
+        let query = client.0.translator.run_query(GetBucket { bucket }, true);
+        let (entry, catalog_unix_ms, _) = query.await?;
+        // The time may be a version's date, or a reading of this host's clock.
+        let now_unix_ms = read_wall_clock_ms().max(catalog_unix_ms.unwrap_or(0));
+        if request.time_unix_ms / 1000 > now_unix_ms / 1000 {
+            let reason = "the time of the restore is in the future".into();
+            return Err(Refusal::InvalidRequest { reason }.into());
+        }
+        if !entry.versioning.is_some_and(|state| state.is_enabled) {
             let reason = "a restore needs the bucket's versioning to be enabled".into();
             return Err(Refusal::InvalidRequest { reason }.into());
         }

@@ -1,6 +1,6 @@
 //! A bucket's versioning state, version IDs, and ListObjectVersions.
 
-use super::attributes::{convert_time, create_owner};
+use super::attributes::{convert_exact_time, create_owner};
 use super::list::{NameEncoder, create_range, get_next_marker, report_unauthentic_keys};
 use super::{Operations, Reply};
 use crate::error::{IntoS3Result, convert_client_error, create_delete_marker_error};
@@ -105,12 +105,33 @@ pub(super) async fn put_bucket_versioning(
     Ok(S3Response::new(PutBucketVersioningOutput::default()))
 }
 
+/// Returns the `LastModified` of each of `versions`: the date of its write, by which clients select
+/// the version of a point in time (journal/version-dates.md).
+///
+/// rclone orders delete markers and versions by these dates. So a marker that a restore has undone
+/// precedes the restored version, which it would otherwise hide at every later time.
+fn compute_listed_dates(versions: &[ListedVersion]) -> Vec<u64> {
+    let histories = versions.chunk_by(|left, right| left.object.key == right.object.key);
+    let dates = histories.flat_map(|history| {
+        history.iter().scan(u64::MAX, |min_unix_ms, version| {
+            let written_unix_ms = version.get_written_unix_ms();
+            if !version.is_delete_marker {
+                *min_unix_ms = written_unix_ms.min(*min_unix_ms);
+            } else if written_unix_ms > *min_unix_ms {
+                return Some(min_unix_ms.saturating_sub(1));
+            }
+            Some(written_unix_ms)
+        })
+    });
+    dates.collect()
+}
+
 /// A delete marker becomes a version without a size, which `rename_delete_markers` corrects.
-fn convert_version(version: ListedVersion, encoder: NameEncoder) -> ObjectVersion {
+fn convert_version(version: ListedVersion, unix_ms: u64, encoder: NameEncoder) -> ObjectVersion {
     let shared_fields = ObjectVersion {
         version_id: Some(version.name.to_string()),
         is_latest: Some(version.is_latest),
-        last_modified: Some(convert_time(version.object.info.modified_unix_ms)),
+        last_modified: Some(convert_exact_time(unix_ms)),
         owner: create_owner(),
         ..Default::default()
     };
@@ -169,10 +190,9 @@ pub(super) async fn list_object_versions(
     let next_version_id_marker = last_version
         .filter(|version| Some(&version.object.key) == next_marker.as_ref())
         .map(|version| version.build_cursor().to_string());
-    let versions = page
-        .entries
-        .into_iter()
-        .map(|version| convert_version(version, encoder));
+    let dates = compute_listed_dates(&page.entries);
+    let versions = std::iter::zip(page.entries, dates)
+        .map(|(version, unix_ms)| convert_version(version, unix_ms, encoder));
     Ok(S3Response::new(ListObjectVersionsOutput {
         name: Some(input.bucket),
         prefix: encoder.encode_name(range.prefix),
