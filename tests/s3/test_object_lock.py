@@ -162,6 +162,19 @@ def test_key_without_max_retention_cannot_replace_the_default_retention(cluster,
     assert list_versions(s3, bucket) == [("k", version_id)]
 
 
+def test_limit_in_years_allows_an_equal_default_retention(cluster, bucket):
+    client = cluster.create_client(0, cluster.create_key("--configure", bucket, "--max-retention", "10years"))
+
+    def set_default_retention(year_count):
+        rule = {"DefaultRetention": {"Mode": "GOVERNANCE", "Years": year_count}}
+        configuration = {"ObjectLockEnabled": "Enabled", "Rule": rule}
+        client.put_object_lock_configuration(Bucket=bucket, ObjectLockConfiguration=configuration)
+
+    set_default_retention(10)
+    with expect_error("AccessDenied"):
+        set_default_retention(11)
+
+
 def test_append_key_cannot_set_a_legal_hold(cluster, s3, bucket):
     key = cluster.create_key("--read", bucket, "--append", bucket, "--max-retention", "1d")
     client = cluster.create_client(0, key)

@@ -20,6 +20,7 @@ use std::time::Duration;
 const MODE_HEADER: &str = "x-amz-object-lock-mode";
 const DATE_HEADER: &str = "x-amz-object-lock-retain-until-date";
 const LEGAL_HOLD_HEADER: &str = "x-amz-object-lock-legal-hold";
+const YEAR: Duration = Duration::from_hours(365 * 24 + 6);
 const MAX_RETENTION_YEARS: i32 = 100;
 const MAX_RETENTION_DAYS: i32 = 36_500;
 
@@ -248,7 +249,11 @@ pub(super) async fn put_object_lock_configuration(
     }
     let retention = rule.map(parse_default_retention).transpose()?;
     if let Some(retention) = retention {
-        caller.check_retention(Duration::from_millis(retention.period.to_milliseconds()))?;
+        caller.check_retention(match retention.period {
+            // `--max-retention` does not round years up to whole days.
+            RetentionPeriod::Years(count) => YEAR * count,
+            period => Duration::from_millis(period.to_milliseconds()),
+        })?;
     }
     let (client, change) = (&operations.client, BucketChange::SetObjectLock(retention));
     client
