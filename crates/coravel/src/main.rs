@@ -176,3 +176,23 @@ fn main() -> ExitCode {
 fn arguments_are_consistent() {
     Arguments::command().debug_assert();
 }
+
+#[test]
+fn no_option_reads_a_thousands_point_as_a_decimal_point() {
+    let (mut commands, mut checked_count) = (vec![Arguments::command()], 0);
+    while let Some(command) = commands.pop() {
+        commands.extend(command.get_subcommands().cloned());
+        for argument in command.get_arguments() {
+            let parser = argument.get_value_parser().clone();
+            let command = clap::Command::new("").arg(clap::Arg::new("value").value_parser(parser));
+            let is_accepted = |text| command.clone().try_get_matches_from(["", text]).is_ok();
+            for (valid, ambiguous) in [("1.5GB", "1.500GB"), ("1.5h", "1.500h")] {
+                if is_accepted(valid) && !is_accepted("text") {
+                    assert!(!is_accepted(ambiguous), "{}", argument.get_id());
+                    checked_count += 1;
+                }
+            }
+        }
+    }
+    assert!(checked_count > 10, "checked_count={checked_count}");
+}

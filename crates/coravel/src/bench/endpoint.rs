@@ -5,7 +5,6 @@ use super::load::{RequestKind, Workload};
 use super::parse_rate;
 use crate::terminal::print_line;
 use anyhow::{Result, ensure};
-use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
 use coravel_s3_client::{S3Client, S3Config};
 use futures::future::try_join_all;
@@ -43,8 +42,8 @@ pub struct LoadArguments {
     /// The only trusted root for HTTPS
     #[arg(long, value_name = "FILE", env = "AWS_CA_BUNDLE")]
     ca_file: Option<PathBuf>,
-    #[arg(long, value_name = "BYTES", default_value = "60MB")]
-    object_size: ByteSize,
+    #[arg(long, value_name = "BYTES", default_value = "60MB", value_parser = coravel_admin::parse_size)]
+    object_size: u64,
     /// The bucket has the objects with indexes below this
     #[arg(long, value_name = "N")]
     object_count: NonZeroU64,
@@ -76,7 +75,7 @@ impl LoadArguments {
             // The bucket may exist. Any other cause fails the writes too.
             drop(client.create_bucket().await);
         }
-        let content = ContentGenerator::new(self.seed, self.object_size.0);
+        let content = ContentGenerator::new(self.seed, self.object_size);
         let workload = Workload::new(vec![client], content, self.object_count.get());
         let kind = match self.mode {
             LoadMode::Preload | LoadMode::Write => RequestKind::Write,

@@ -9,7 +9,6 @@ use crate::commands::dev::build_cluster_options;
 use crate::server::run_until_interrupted;
 use crate::terminal::{format_bytes, print_line};
 use anyhow::{Result, ensure};
-use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use content::ContentGenerator;
 use coravel_admin::{OutputFile, OutputKind};
@@ -46,10 +45,10 @@ pub struct RebuildArguments {
     #[arg(long)]
     dir: Option<PathBuf>,
     /// Bytes to preload, such as 24000000000 or 24GB; the cluster stores 1.5 times as much
-    #[arg(long, value_name = "BYTES", default_value = "3GB")]
-    data_size: ByteSize,
-    #[arg(long, value_name = "BYTES", default_value = "60MB")]
-    object_size: ByteSize,
+    #[arg(long, value_name = "BYTES", default_value = "3GB", value_parser = coravel_admin::parse_size)]
+    data_size: u64,
+    #[arg(long, value_name = "BYTES", default_value = "60MB", value_parser = coravel_admin::parse_size)]
+    object_size: u64,
     #[arg(long, value_name = "N", default_value = "2")]
     nodes_per_operator: NonZeroU16,
     #[arg(long, value_name = "N", default_value = "2")]
@@ -105,7 +104,7 @@ struct RebuildBenchmark {
 
 impl RebuildBenchmark {
     async fn start(arguments: RebuildArguments) -> Result<Self> {
-        let (data_size, object_size) = (arguments.data_size.0, arguments.object_size.0);
+        let (data_size, object_size) = (arguments.data_size, arguments.object_size);
         ensure!(
             (1..=data_size).contains(&object_size),
             "--object-size must be from 1 to --data-size {data_size}, got {object_size}"
@@ -215,7 +214,7 @@ impl RebuildBenchmark {
             load_interval: load_start..rebuild_interval.end,
             loss_time,
             rebuild_interval,
-            restored_bytes: restored_count * self.arguments.object_size.0 / ROW_COUNT as u64,
+            restored_bytes: restored_count * self.arguments.object_size / ROW_COUNT as u64,
             cpu_seconds,
             peak_node_rss_bytes: earlier_peak_rss_bytes.max(self.get_peak_node_rss_bytes()),
             requests,

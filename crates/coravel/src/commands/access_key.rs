@@ -35,7 +35,7 @@ pub struct GrantArguments {
     #[arg(long, value_name = "SCOPE", requires = "write")]
     bypass_governance: Vec<String>,
     /// The longest retention that the key may set, such as 8years
-    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = coravel_admin::parse_duration)]
     max_retention: Duration,
     /// When the key stops working: a duration such as 90d, or a time such as 2030-01-01T00:00:00Z
     #[arg(long, value_name = "TIME", value_parser = parse_expiry)]
@@ -62,14 +62,19 @@ impl GrantArguments {
 }
 
 /// Returns seconds since 1970.
-fn parse_expiry(text: &str) -> Result<u64, &'static str> {
-    let time = match humantime::parse_duration(text) {
-        Ok(duration) => SystemTime::now().checked_add(duration),
-        Err(_) => humantime::parse_rfc3339(text).ok(),
+fn parse_expiry(text: &str) -> Result<u64, String> {
+    const EXPECTED: &str =
+        "expected a duration such as 90d, or a time such as 2030-01-01T00:00:00Z";
+    let time = match humantime::parse_rfc3339(text) {
+        Ok(time) => Some(time),
+        Err(_) => {
+            let duration = coravel_admin::parse_duration(text);
+            SystemTime::now().checked_add(duration.map_err(|error| format!("{EXPECTED}: {error}"))?)
+        }
     };
     time.and_then(|time| Some(time.duration_since(UNIX_EPOCH).ok()?.as_secs()))
         .filter(|&seconds| seconds <= END_OF_YEAR_9999_SECONDS)
-        .ok_or("expected a duration such as 90d, or a time such as 2030-01-01T00:00:00Z")
+        .ok_or_else(|| EXPECTED.to_owned())
 }
 
 #[derive(Subcommand)]

@@ -66,7 +66,7 @@ pub struct IssueArguments {
     #[arg(long, value_name = "FILE", conflicts_with = "dir")]
     output: Option<PathBuf>,
     /// Such as 90days [default: 1year]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = coravel_admin::parse_duration)]
     validity: Option<Duration>,
 }
 

@@ -22,7 +22,7 @@ pub struct EventArguments {
     #[arg(long)]
     json: bool,
     /// Only list the events of this last period, such as 7days
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = coravel_admin::parse_duration)]
     since: Option<Duration>,
     #[command(flatten)]
     party: PartyArguments,

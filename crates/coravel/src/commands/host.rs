@@ -135,7 +135,9 @@ impl HostSelection {
 }
 
 fn parse_seconds(text: &str) -> Result<u32> {
-    let seconds = humantime::parse_duration(text)?.as_secs();
+    let seconds = coravel_admin::parse_duration(text)
+        .map_err(anyhow::Error::msg)?
+        .as_secs();
     ensure!(
         (1..=MAX_MAINTENANCE_SECONDS.into()).contains(&seconds),
         "expected 1s to {}",

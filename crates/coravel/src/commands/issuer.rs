@@ -45,7 +45,7 @@ enum IssuerCommand {
         reuse_index: bool,
         /// How long an unused token is valid
         #[arg(long, value_name = "DURATION", default_value = "1day",
-              value_parser = humantime::parse_duration)]
+              value_parser = coravel_admin::parse_duration)]
         lifetime: Duration,
         #[command(flatten)]
         issuer: IssuerFile,

@@ -3,7 +3,6 @@
 use super::admin::AdminArguments;
 use crate::terminal::{format_bytes, print_line};
 use anyhow::{Result, ensure};
-use bytesize::ByteSize;
 use clap::Args;
 use coravel_admin::Administrator;
 use coravel_protocol::command::Command;
@@ -14,8 +13,8 @@ pub struct QuotaArguments {
     /// The hospital's name, or the number that `status` shows
     name: String,
     /// The most bytes that it may store, such as 40TB
-    #[arg(required_unless_present = "remove")]
-    size: Option<ByteSize>,
+    #[arg(required_unless_present = "remove", value_parser = coravel_admin::parse_size)]
+    size: Option<u64>,
     /// Remove the quota
     #[arg(long, conflicts_with = "size")]
     remove: bool,
@@ -27,7 +26,7 @@ impl QuotaArguments {
     pub async fn run_command(self) -> Result<()> {
         let administrator = self.admin.create_administrator()?;
         let (hospital, name) = self.find_hospital(&administrator).await?;
-        let quota_bytes = self.size.map(|size| size.as_u64());
+        let quota_bytes = self.size;
         let command = Command::SetQuota {
             hospital,
             quota_bytes,

@@ -5,6 +5,7 @@ use bytesize::ByteSize;
 use serde::de::DeserializeOwned;
 use serde_path_to_error::Segment;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use toml::{Table, Value};
 
 /// A string under a key whose last word is one of these is a path relative to the file.
@@ -94,6 +95,9 @@ fn describe_syntax_error(text: &str, error: &toml::de::Error) -> String {
         .filter(|&byte| byte == b'\n')
         .count();
     let mut characters = text.lines().nth(line_index).unwrap_or_default().chars();
+    if characters.as_str().contains("PRIVATE KEY--") {
+        return format!("line {} is a private key, not TOML", line_index + 1);
+    }
     let message = error.to_string().trim_end().to_owned();
     match characters.find(|character| character.is_whitespace() && !character.is_ascii()) {
         Some(space) => format!(
@@ -161,6 +165,13 @@ fn check_decimal_point(text: &str) -> Result<(), &'static str> {
     Ok(())
 }
 
+/// Parses a duration such as `90d` or `1h 30m`.
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    let duration = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    check_decimal_point(text)?;
+    Ok(duration)
+}
+
 /// Parses a byte count with an optional unit. The result is below 2^63.
 pub fn parse_size(text: &str) -> Result<u64, &'static str> {
     let text = text.trim();
@@ -224,6 +235,13 @@ mod tests {
             message.contains("line 5") && message.contains("U+00A0"),
             "{message}"
         );
+    }
+
+    #[test]
+    fn syntax_error_quotes_no_private_key() {
+        let text = "-----BEGIN PRIVATE KEY----- SECRET -----END PRIVATE KEY-----";
+        let message = describe_syntax_error(text, &text.parse::<Table>().unwrap_err());
+        assert!(!message.contains("SECRET"), "{message}");
     }
 
     #[test]

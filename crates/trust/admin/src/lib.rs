@@ -16,7 +16,7 @@ mod trust;
 
 pub use administrator::{Administrator, choose_group_count};
 pub use config::{AdminConfig, CatalogAddresses, Role, RuntimeConfig, ServiceConfig};
-pub use config_file::{ConfigFile, parse_size};
+pub use config_file::{ConfigFile, parse_duration, parse_size};
 pub use config_override::ConfigOverride;
 pub use error::DeploymentError;
 pub use files::{create_private_directory, lock_file, read_text_file, write_private_file};

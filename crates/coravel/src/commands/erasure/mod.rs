@@ -52,7 +52,7 @@ pub struct EraseArguments {
     #[arg(long)]
     immediate: bool,
     /// Wait this long for a complete receipt, such as 25h
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = coravel_admin::parse_duration)]
     wait: Option<Duration>,
     /// Print one JSON document
     #[arg(long)]

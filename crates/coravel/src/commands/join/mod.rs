@@ -41,7 +41,7 @@ pub struct JoinArguments {
     metrics: Option<SocketAddr>,
     /// How long to retry while the issuer is unreachable or unavailable
     #[arg(long, value_name = "DURATION", default_value = "1min",
-          value_parser = humantime::parse_duration)]
+          value_parser = coravel_admin::parse_duration)]
     retry_for: Duration,
     #[command(flatten)]
     install: InstallArguments,
