@@ -9,11 +9,12 @@ from raw_client import encode_base64
 from samples import check_object, list_keys
 
 
-def post_form(raw, bucket, fields, content=b"scan", ending=b"--\r\n"):
+def post_form(raw, bucket, fields, content=b"scan", ending=b"--\r\n", name='filename="dir/ü 1.dcm"', headers=None):
     start = "--B\r\nContent-Disposition: form-data; name="
     head = "".join(f'{start}"{name}"\r\n\r\n{value}\r\n' for name, value in fields.items())
-    body = f'{head}{start}"file"; filename="dir/ü 1.dcm"\r\n\r\n'.encode() + content + b"\r\n--B" + ending
-    return raw.send_request("POST", f"/{bucket}", {"content-type": "multipart/form-data; boundary=B"}, body)
+    body = f'{head}{start}"file"; {name}\r\n\r\n'.encode() + content + b"\r\n--B" + ending
+    headers = {"content-type": "multipart/form-data; boundary=B"} | (headers or {})
+    return raw.send_request("POST", f"/{bucket}", headers, body)
 
 
 @pytest.mark.parametrize("signature_version", ["s3", "s3v4"])
@@ -82,3 +83,46 @@ def test_form_has_only_the_rights_of_its_access_key(cluster, s3, raw, bucket):
     for form in forms:
         assert post_form(raw, bucket, form, b"other").outcome == (403, "AccessDenied")
     check_object(s3, bucket, "ct/1", b"scan")
+
+
+def test_files_of_different_names_get_different_keys(s3, raw, bucket):
+    form = s3.generate_presigned_post(bucket, "in/${filename}")["fields"]
+    names = {'in/a "1"': r'filename="a \"1\""', 'in/a "2"': r'filename="a \"2\""', "in/ö": "filename*=utf-8''%C3%B6"}
+    for name in names.values():
+        assert post_form(raw, bucket, form, name=name).status == 204
+    for name in ["size=4", 'filename=""', 'filename="ct/"']:
+        assert post_form(raw, bucket, form, name=name).outcome == (400, "InvalidArgument")
+    assert list_keys(s3, bucket) == list(names)
+
+
+def test_file_name_is_expanded_as_text_in_every_field(s3, raw, bucket):
+    fields = {
+        "x-amz-meta-name": "${filename}",
+        "Content-Disposition": 'attachment; filename="${filename}"',
+        "tagging": "<Tagging><TagSet><Tag><Key>name</Key><Value>${filename}</Value></Tag></TagSet></Tagging>",
+        "success_action_redirect": "https://portal.hospital.test/done?name=${filename}",
+    }
+    conditions = [["starts-with", f"${name}", ""] for name in fields]
+    form = s3.generate_presigned_post(bucket, "k", fields, conditions)["fields"]
+    response = post_form(raw, bucket, form, name=r'filename="a&b\"<"')
+    assert response.status == 303 and "?name=a%26b%22%3C&bucket=" in response.headers["location"]
+    head = s3.head_object(Bucket=bucket, Key="k")
+    assert (head["Metadata"], head["ContentDisposition"]) == ({"name": 'a&b"<'}, r'attachment; filename="a&b\"<"')
+    assert s3.get_object_tagging(Bucket=bucket, Key="k")["TagSet"] == [{"Key": "name", "Value": 'a&b"<'}]
+
+
+@pytest.mark.parametrize(
+    "header", ["if-none-match", "if-match", "content-md5", "x-amz-checksum-crc32", "x-amz-object-lock-legal-hold"]
+)
+def test_form_with_a_header_that_would_be_ignored_is_refused(s3, raw, bucket, header):
+    form = s3.generate_presigned_post(bucket, "k")["fields"]
+    assert post_form(raw, bucket, form, headers={header: "*"}).outcome == (501, "NotImplemented")
+    assert list_keys(s3, bucket) == []
+
+
+@pytest.mark.parametrize("path_suffix", ["/", "%2F"])
+@pytest.mark.parametrize("key", ["in/1", "/in/1"])
+def test_form_writes_the_key_of_its_policy_under_any_path(s3, raw, bucket, path_suffix, key):
+    form = s3.generate_presigned_post(bucket, key)["fields"]
+    assert post_form(raw, bucket + path_suffix, form).status == 204
+    assert list_keys(s3, bucket) == [key]

@@ -41,7 +41,7 @@ impl CertificateBundle {
 
     pub fn from_pem(text: &str) -> Result<Self, PkiError> {
         let item = "certificate bundle";
-        let blocks = pem::parse_many(text).map_err(|error| PkiError::new_malformed(item, error))?;
+        let blocks = crate::keys::decode_pem(item, text)?;
         let mut chain: Vec<Bytes> = blocks
             .into_iter()
             .map(|block| block.into_contents().into())

@@ -121,6 +121,7 @@ impl fmt::Debug for PrivateKeys {
 /// A PKCS #10 request with a verified signature. Only its two public keys reach a certificate.
 #[derive(Debug)]
 pub struct SigningRequest {
+    /// Without the text around its block, so that the requests of one key are identical.
     pem: String,
     pub(crate) public_key: rcgen::PublicKey,
     pub(crate) mask_key: MaskPublicKey,
@@ -128,7 +129,11 @@ pub struct SigningRequest {
 
 impl SigningRequest {
     pub fn from_pem(text: &str) -> Result<Self, PkiError> {
-        let request = CertificateSigningRequestParams::from_pem(text)
+        let blocks = decode_pem("signing request", text)?;
+        let block = blocks.first();
+        let block =
+            block.ok_or_else(|| PkiError::new_malformed("signing request", "no PEM block"))?;
+        let request = CertificateSigningRequestParams::from_der(&block.contents().into())
             .map_err(|error| PkiError::new_malformed("signing request", error))?;
         let mask_key = request
             .params
@@ -140,7 +145,7 @@ impl SigningRequest {
             });
         match mask_key {
             Some(mask_key) if request.public_key.algorithm() == &PKCS_ED25519 => Ok(Self {
-                pem: text.to_owned(),
+                pem: encode_pem([("CERTIFICATE REQUEST", block.contents())]),
                 public_key: request.public_key,
                 mask_key,
             }),
@@ -160,6 +165,12 @@ impl SigningRequest {
     pub fn to_pem(&self) -> String {
         self.pem.clone()
     }
+}
+
+/// The parser's message quotes `text`, which is a private key if a user has confused two files.
+pub(crate) fn decode_pem(item: &'static str, text: &str) -> Result<Vec<pem::Pem>, PkiError> {
+    let reason = "a PEM block has different BEGIN and END labels, or is not base64";
+    pem::parse_many(text).map_err(|_| PkiError::new_malformed(item, reason))
 }
 
 /// Encodes pairs of label and contents.

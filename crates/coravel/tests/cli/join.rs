@@ -247,6 +247,10 @@ async fn joined_cluster_serves_beyond_the_expiry_of_its_first_certificates() {
     deployment
         .workspace
         .assert_failure(&join, "--s3-certificate");
+    deployment.workspace.assert_failure(
+        &format!("{join} --s3-certificate backup --s3-key backup"),
+        "no PEM block CERTIFICATE",
+    );
     deployment.run_command(&format!("{join} --plain-http"));
     let processes = [("gateway", "gateway"), ("store0", "node-b")];
     let first_expiry = deployment.read_expiry("gateway", "gateway");

@@ -11,7 +11,8 @@ use hyper::{Request, Response};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{Client, connect::HttpConnector};
 use hyper_util::rt::TokioExecutor;
-use rustls::pki_types::{CertificateDer, pem::PemObject};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::{self, PemObject};
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
@@ -143,7 +144,11 @@ fn build_tls_config(ca_file: Option<&Path>) -> Result<rustls::ClientConfig, S3Er
     if let Some(path) = ca_file {
         let certificate =
             CertificateDer::from_pem_file(path).map_err(|error| S3Error::InvalidConfig {
-                reason: format!("ca_file {path:?}: {error}"),
+                reason: match error {
+                    pem::Error::Io(error) => format!("ca_file {path:?}: {error}"),
+                    // The parser's message quotes the file, which can contain a key.
+                    _ => format!("ca_file {path:?} has no valid PEM certificate"),
+                },
             })?;
         roots.add(certificate).map_err(S3Error::from_config_error)?;
     }

@@ -25,6 +25,7 @@ mod reload;
 mod safety_record;
 mod server;
 mod setting;
+mod tls_files;
 
 pub use access::{
     ALL_BUCKETS, AccessKey, Grants, Right, accept_key_loss, create_access_key, list_access_keys,
@@ -36,3 +37,4 @@ pub use cache_control::{KeySelection, PrefetchCall, PrefetchReply, PrefetchReque
 pub use config::{CacheConfig, GatewayConfig, LifecycleConfig, LimitsConfig, TlsConfig};
 pub use error::GatewayError;
 pub use server::{record_revoked_access_key, run_gateway, start_client};
+pub use tls_files::load_tls_config;

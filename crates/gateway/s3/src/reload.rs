@@ -2,21 +2,24 @@
 
 use crate::access::AccessKeyCache;
 use crate::metrics::KeyringMetrics;
+use crate::tls_files::load_tls_config;
 use crate::{GatewayError, TlsConfig};
 use arc_swap::ArcSwap;
 use coravel_client::{Client, Keyring};
 use rustls::ServerConfig;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use std::fmt::Display;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use zeroize::Zeroizing;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-fn create_file_error(key: &'static str, path: &Path, cause: impl Display) -> GatewayError {
+pub(crate) fn create_file_error(
+    key: &'static str,
+    path: &Path,
+    cause: impl Display,
+) -> GatewayError {
     GatewayError::InvalidFile {
         key,
         path: path.to_owned(),
@@ -39,47 +42,6 @@ pub(crate) fn check_keyring_backup(keyring: &Keyring, path: &Path) -> Result<(),
         path.display()
     );
     Err(create_file_error("keyring_file", path, reason))
-}
-
-/// Makes each PEM block start a line. The parser skips one that follows a byte order mark, or the
-/// end of the previous block.
-fn read_pem_text(path: &Path) -> Result<Zeroizing<String>, String> {
-    let bytes = Zeroizing::new(std::fs::read(path).map_err(|error| error.to_string())?);
-    let text = Zeroizing::new(String::from_utf8_lossy(&bytes).replace('\u{feff}', ""));
-    Ok(text.replace("----------BEGIN", "-----\n-----BEGIN").into())
-}
-
-fn read_certificate_chain(path: &Path) -> Result<Vec<CertificateDer<'static>>, String> {
-    let text = read_pem_text(path)?;
-    let chain: Result<_, _> = CertificateDer::pem_slice_iter(text.as_bytes()).collect();
-    chain.map_err(|error| error.to_string())
-}
-
-fn read_private_key(path: &Path) -> Result<PrivateKeyDer<'static>, String> {
-    PrivateKeyDer::from_pem_slice(read_pem_text(path)?.as_bytes())
-        .map_err(|error| error.to_string())
-}
-
-pub(crate) fn load_tls_config(files: &TlsConfig) -> Result<Arc<ServerConfig>, GatewayError> {
-    let create_certificate_error = |error: &dyn Display| {
-        create_file_error("tls.certificate_file", &files.certificate_file, error)
-    };
-    let chain = read_certificate_chain(&files.certificate_file)
-        .map_err(|error| create_certificate_error(&error))?;
-    let private_key = read_private_key(&files.private_key_file).map_err(|error| {
-        create_file_error("tls.private_key_file", &files.private_key_file, error)
-    })?;
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let mut config = ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
-        .and_then(|builder| {
-            builder
-                .with_no_client_auth()
-                .with_single_cert(chain, private_key)
-        })
-        .map_err(|error| create_certificate_error(&error))?;
-    config.alpn_protocols = vec![b"http/1.1".to_vec()];
-    Ok(Arc::new(config))
 }
 
 pub(crate) async fn watch_keyring(
@@ -181,20 +143,4 @@ async fn failed_reload_is_retried_until_it_succeeds() {
         .await
         .unwrap_err();
     assert_eq!(attempt_count, 3);
-}
-
-#[test]
-fn certificate_chain_loads_whole_or_not_at_all() {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    let (begin, end) = ("-----BEGIN CERTIFICATE-----", "-----END CERTIFICATE-----");
-    let block = format!("{begin}\nAAAA\n\nAAAA\n{end}");
-    for (text, expected_count) in [
-        (format!("{block}{block}"), Some(2)),
-        (format!("\u{feff}{block}\u{feff}{block}\n"), Some(2)),
-        (format!("{block}\n{begin}\nAAAA\n"), None),
-    ] {
-        std::fs::write(&file, text).unwrap();
-        let expected = expected_count.map(|count| vec![CertificateDer::from(vec![0; 6]); count]);
-        assert_eq!(read_certificate_chain(file.path()).ok(), expected);
-    }
 }

@@ -13,10 +13,9 @@ use crate::md5_pool::Md5Pool;
 use crate::metrics::{GatewayMetrics, KeyringMetrics};
 use crate::operations::Operations;
 use crate::problems::track_problems;
-use crate::reload::{
-    check_keyring_backup, load_keyring, load_tls_config, watch_keyring, watch_tls_config,
-};
+use crate::reload::{check_keyring_backup, load_keyring, watch_keyring, watch_tls_config};
 use crate::safety_record::SafetyRecord;
+use crate::tls_files::load_tls_config;
 use crate::{GatewayConfig, GatewayError};
 use arc_swap::ArcSwap;
 use coravel_client::Client;

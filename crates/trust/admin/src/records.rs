@@ -245,7 +245,10 @@ fn enrol_party(
     let request_digest = enrolment.compute_request_digest();
     let public_key = enrolment.request.get_public_key()?;
     if let Some(party) = parties.iter_mut().find(|party| party.name == name) {
-        if party.request_digest != request_digest && !enrolment.allow_new_key {
+        // A digest from before release 0.10 also covers the text around the request.
+        let is_same_key =
+            party.request_digest == request_digest || party.public_keys.iter().eq([&public_key]);
+        if !is_same_key && !enrolment.allow_new_key {
             return Err(DeploymentError::KeyChanged { name });
         }
         party.request_digest = request_digest;
@@ -351,6 +354,20 @@ mod tests {
         // A record of format version 1 has only the digest.
         records.operators[0].public_keys.clear();
         assert_refused(&mut records, &request);
+    }
+
+    #[test]
+    fn text_around_a_request_does_not_change_its_key() {
+        let mut records = TrustRecords::default();
+        let request = PrivateKeys::generate().unwrap().create_signing_request();
+        let request = request.unwrap();
+        let text = format!("Our request:\r\n{}Regards\r\n", request.to_pem());
+        let mailed_request = SigningRequest::from_pem(&text).unwrap();
+        assert_eq!(mailed_request.to_pem(), request.to_pem());
+        let id = records.enrol_hospital(&Enrolment::new("a", &mailed_request));
+        records.hospitals[0].request_digest = "of the whole text".into();
+        let renewed_id = records.enrol_hospital(&Enrolment::new("a", &request));
+        assert_eq!(renewed_id.unwrap(), id.unwrap());
     }
 
     #[test]

@@ -6,7 +6,7 @@ use crate::install::{Installer, format_path};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use coravel_admin::{Role, create_private_directory, read_text_file, write_private_file};
-use coravel_s3::GatewayConfig;
+use coravel_s3::{GatewayConfig, TlsConfig, load_tls_config};
 use coravel_segment::Keyring;
 use std::path::PathBuf;
 use toml::{Table, toml};
@@ -95,6 +95,15 @@ impl GatewayOptions {
         let Some(tls) = &config.tls else {
             return Ok(());
         };
+        // A pair that does not load must not replace the installed one.
+        if let (Some(certificate_file), Some(private_key_file)) =
+            (self.s3_certificate.clone(), self.s3_key.clone())
+        {
+            load_tls_config(&TlsConfig {
+                certificate_file,
+                private_key_file,
+            })?;
+        }
         for (source, destination) in [
             (&self.s3_certificate, &tls.certificate_file),
             (&self.s3_key, &tls.private_key_file),
@@ -108,6 +117,7 @@ impl GatewayOptions {
                 destination.display()
             );
         }
+        load_tls_config(tls)?;
         Ok(())
     }
 }

@@ -23,5 +23,5 @@ pub use grants::{ALL_BUCKETS, Grants, Right};
 pub use keys::{
     AccessKey, create_access_key, list_access_keys, reset_access_keys, revoke_access_key,
 };
-pub(crate) use policy::AccessPolicy;
+pub(crate) use policy::{AccessPolicy, check_form_headers};
 pub(crate) use signature::{ChunkVerifier, SignatureClaim, SignedRequest, is_signature_parameter};

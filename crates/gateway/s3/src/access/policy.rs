@@ -249,6 +249,27 @@ fn match_name(patterns: &[&str], name: &str) -> bool {
         })
 }
 
+/// Whether ignoring the header could store other data than its sender intends.
+fn is_significant_header(name: &str, value: &[u8]) -> bool {
+    match_name(&["x-amz-*", "if-*", "content-range"], name) && !value.is_empty()
+}
+
+/// Checks the HTTP headers of a form. Its policy does not sign them, so none may affect the write.
+pub(crate) fn check_form_headers(headers: &HeaderMap) -> S3Result {
+    for (name, value) in headers {
+        let name = name.as_str();
+        if name == "content-md5"
+            || is_significant_header(name, value.as_bytes()) && !match_name(COMMON_HEADERS, name)
+        {
+            return Err(s3_error!(
+                NotImplemented,
+                "PostObject does not support the header {name}; only the form's fields apply"
+            ));
+        }
+    }
+    Ok(())
+}
+
 fn check_fixed_value(name: &str, value: &[u8]) -> S3Result {
     let is_equal = |expected: &&str| expected.as_bytes().eq_ignore_ascii_case(value);
     match FIXED_VALUES.iter().find(|(fixed, _)| *fixed == name) {
@@ -316,7 +337,7 @@ impl OperationRule {
             if self.is_mutation() && match_name(CONDITION_HEADERS, name) {
                 check_write_condition(headers, name)?;
             }
-            if !match_name(&["x-amz-*", "if-*", "content-range"], name) || value.is_empty() {
+            if !is_significant_header(name, value.as_bytes()) {
                 continue;
             }
             let mut groups = self.headers.iter().chain([&COMMON_HEADERS]);

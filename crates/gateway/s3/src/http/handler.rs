@@ -134,7 +134,7 @@ impl RequestHandler {
             self.admit_request(&mut parts, body, client_address, current_permit);
         if admission.is_ok() && is_form_upload(&parts) {
             let state = Arc::get_mut(&mut state).expect("the state is not shared before routing");
-            admission = Box::pin(convert_form(&parts, state)).await;
+            admission = Box::pin(convert_form(&parts, &self.host_parser, state)).await;
         }
         let routing = async {
             buffer_small_body(self.route_request(parts, &state, admission).await?, is_head).await

@@ -1,6 +1,7 @@
 //! POST form uploads. A form is converted to a PutObject that its policy's signature authenticates,
 //! so both share every check of rights and content (journal/form-uploads.md).
 
+mod disposition;
 mod multipart;
 mod policy;
 
@@ -8,8 +9,8 @@ pub(super) use multipart::FileDecoder;
 
 use super::headers::check_headers;
 use super::request_state::RequestHead;
-use super::{ESCAPED_PATH_BYTES, RequestState, get_header_text};
-use crate::access::SignedRequest;
+use super::{ESCAPED_PATH_BYTES, HostParser, RequestState, get_header_text};
+use crate::access::{SignedRequest, check_form_headers};
 use crate::operations::STORED_HEADERS;
 use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, HOST, HeaderName, HeaderValue, LOCATION};
 use hyper::http::request::Parts;
@@ -60,7 +61,11 @@ pub(super) fn is_form_upload(request: &Parts) -> bool {
 }
 
 /// Reads the form up to its file, checks its policy, and replaces `state.head`.
-pub(super) async fn convert_form(request: &Parts, state: &mut RequestState) -> S3Result {
+pub(super) async fn convert_form(
+    request: &Parts,
+    host_parser: &HostParser,
+    state: &mut RequestState,
+) -> S3Result {
     let record = state.record.get_mut();
     record.operation = Some("PostObject".into());
     let (Some(bucket), None) = (record.bucket.clone(), &record.key) else {
@@ -72,6 +77,7 @@ pub(super) async fn convert_form(request: &Parts, state: &mut RequestState) -> S
             "a form is signed by its policy, not by Authorization"
         ));
     }
+    check_form_headers(&request.headers)?;
     let body = state.body.get_mut();
     let mut parser = FormParser::new(&request.headers)?;
     let (mut fields, file) = loop {
@@ -79,12 +85,12 @@ pub(super) async fn convert_form(request: &Parts, state: &mut RequestState) -> S
             break form;
         }
     };
-    let key = fields.get_mut("key").filter(|key| !key.is_empty());
+    disposition::expand_file_name(&mut fields, &file.name)?;
+    let key = fields.get("key").filter(|key| !key.is_empty());
     let key =
         key.ok_or_else(|| s3_error!(InvalidArgument, "the form needs a key before its file"))?;
-    *key = key.replace("${filename}", &file.name);
     let key = key.clone();
-    if !(1..=coravel_types::MAX_OBJECT_KEY_SIZE).contains(&key.len()) {
+    if key.len() > coravel_types::MAX_OBJECT_KEY_SIZE {
         return Err(s3_error!(
             KeyTooLongError,
             "the key has {} bytes",
@@ -103,10 +109,16 @@ pub(super) async fn convert_form(request: &Parts, state: &mut RequestState) -> S
     headers.extend(request.headers.get(HOST).map(|host| (HOST, host.clone())));
     check_headers(&headers)?;
     body.start_form_file(file.decoder);
+    let is_virtual_host = host_parser.find_host_bucket(request).is_some();
     state.head = RequestHead {
         headers,
         signature: Some(signature),
-        form: Some(Box::new(FormUpload::new(request, bucket, key, &fields)?)),
+        form: Some(Box::new(FormUpload::new(
+            is_virtual_host,
+            bucket,
+            key,
+            &fields,
+        )?)),
         ..RequestHead::default()
     };
     Ok(())
@@ -163,9 +175,19 @@ fn convert_tag_document(document: &str) -> S3Result<String> {
 }
 
 impl FormUpload {
-    fn new(request: &Parts, bucket: String, key: String, fields: &FormFields) -> S3Result<Self> {
-        let path = request.uri.path().trim_end_matches('/');
-        let target = format!("{path}/{}", utf8_percent_encode(&key, ESCAPED_PATH_BYTES));
+    /// The target consists of the checked `bucket` and `key`, and nothing of the request's path.
+    fn new(
+        is_virtual_host: bool,
+        bucket: String,
+        key: String,
+        fields: &FormFields,
+    ) -> S3Result<Self> {
+        let path = if is_virtual_host {
+            format!("/{key}")
+        } else {
+            format!("/{bucket}/{key}")
+        };
+        let target = utf8_percent_encode(&path, ESCAPED_PATH_BYTES).to_string();
         let redirect_url = fields
             .get("success_action_redirect")
             .or(fields.get("redirect"));

@@ -4,6 +4,7 @@
 //! what `Content-Length` leaves between its header and the closing delimiter.
 
 use super::FormFields;
+use super::disposition::FieldDisposition;
 use crate::http::get_header_text;
 use bytes::{Buf, Bytes, BytesMut};
 use hyper::HeaderMap;
@@ -11,13 +12,13 @@ use memchr::memmem::{self, Finder};
 use s3s::{S3Error, S3Result, s3_error};
 
 /// Bounds the memory of a request that is not authenticated yet.
-const MAX_FIELDS_SIZE: usize = 32 << 10;
+pub(super) const MAX_FIELDS_SIZE: usize = 32 << 10;
 const MAX_BOUNDARY_SIZE: usize = 70;
 const MAX_FIELD_HEADER_COUNT: usize = 8;
 /// Follows the last delimiter.
 const FORM_END: &[u8] = b"--\r\n";
 
-fn create_form_error(reason: &str) -> S3Error {
+pub(super) fn create_form_error(reason: &str) -> S3Error {
     s3_error!(MalformedPOSTRequest, "{reason}")
 }
 
@@ -25,22 +26,6 @@ fn create_ending_error() -> S3Error {
     create_form_error(
         "the file must be the form's last field, followed only by the closing boundary and CRLF",
     )
-}
-
-/// Returns the value of parameter `name` in a header such as `form-data; name="key"`.
-fn find_parameter<'a>(header: &'a str, name: &str) -> Option<&'a str> {
-    let mut rest = header.split_once(';')?.1;
-    loop {
-        let (parameter, text) = rest.split_once('=')?;
-        let (value, tail) = match text.strip_prefix('"') {
-            Some(text) => text.split_once('"')?,
-            None => text.split_at(text.find(';').unwrap_or(text.len())),
-        };
-        if parameter.trim().eq_ignore_ascii_case(name) {
-            return Some(value);
-        }
-        rest = tail.split_once(';')?.1;
-    }
 }
 
 pub(super) struct FormFile {
@@ -65,7 +50,11 @@ pub(super) struct FormParser {
 impl FormParser {
     pub fn new(headers: &HeaderMap) -> S3Result<Self> {
         let boundary = get_header_text(headers, "content-type")
-            .and_then(|text| find_parameter(text, "boundary"))
+            .and_then(|text| {
+                mailparse::parse_content_type(text)
+                    .params
+                    .remove("boundary")
+            })
             .filter(|text| (1..=MAX_BOUNDARY_SIZE).contains(&text.len()))
             .ok_or_else(|| create_form_error("Content-Type has no valid boundary"))?;
         let body_size: u64 = get_header_text(headers, "content-length")
@@ -102,7 +91,7 @@ impl FormParser {
             let Some(header_size) = memmem::find(field, b"\r\n\r\n").map(|index| index + 4) else {
                 break;
             };
-            let (name, file_name) = parse_field_header(&field[..header_size])?;
+            let FieldDisposition { name, file_name } = parse_field_header(&field[..header_size])?;
             let value_start = self.input.len() - field.len() + header_size;
             if name == "file" {
                 self.consume_input(value_start);
@@ -145,8 +134,8 @@ impl FormParser {
     }
 }
 
-/// Returns the field's name in lower case, and its file name. `text` follows a delimiter.
-fn parse_field_header(text: &[u8]) -> S3Result<(String, String)> {
+/// `text` follows a delimiter.
+fn parse_field_header(text: &[u8]) -> S3Result<FieldDisposition> {
     let mut headers = [httparse::EMPTY_HEADER; MAX_FIELD_HEADER_COUNT];
     let disposition = text
         .strip_prefix(b"\r\n")
@@ -155,13 +144,9 @@ fn parse_field_header(text: &[u8]) -> S3Result<(String, String)> {
         .into_iter()
         .flatten()
         .find(|header| header.name.eq_ignore_ascii_case("content-disposition"))
-        .and_then(|header| str::from_utf8(header.value).ok())
-        .unwrap_or_default();
-    let name = find_parameter(disposition, "name")
-        .ok_or_else(|| create_form_error("a field has no Content-Disposition with a name"))?;
-    let path = find_parameter(disposition, "filename").unwrap_or_default();
-    let file_name = path.rsplit(['/', '\\']).next().unwrap_or_default();
-    Ok((name.to_ascii_lowercase(), file_name.to_owned()))
+        .map_or(Ok(""), |header| str::from_utf8(header.value))
+        .map_err(|_| create_form_error("a field's Content-Disposition is not UTF-8"))?;
+    FieldDisposition::parse(disposition)
 }
 
 /// Separates the file from the form's end, and checks that no other field follows it.
