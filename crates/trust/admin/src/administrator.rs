@@ -79,8 +79,15 @@ impl Administrator {
         Trust::open(&self.config)
     }
 
+    /// Lists the releases from the oldest to the newest.
     pub async fn get_status(&self) -> Result<ClusterStatus, DeploymentError> {
-        Ok(self.catalog.get_status().await?)
+        let mut status = self.catalog.get_status().await?;
+        // The leader, whatever its release, orders them as text, in which 0.10.0 precedes 0.6.0.
+        status.processes.releases.sort_by_key(|release| {
+            let software = release.software.as_ref();
+            software.map(|software| software.feature_levels.max)
+        });
+        Ok(status)
     }
 
     /// Returns a view whose map includes every change committed before this call.

@@ -120,11 +120,6 @@ impl View {
             .into_iter()
             .map(|(software, counts)| ReleaseStatus { software, ..counts })
             .collect();
-        // As text, release 0.10.0 precedes 0.6.0.
-        summary.releases.sort_by_key(|release| {
-            let software = release.software.as_ref();
-            software.map(|software| software.feature_levels.max)
-        });
         Ok(summary)
     }
 }

@@ -74,10 +74,28 @@ async fn check_level_7_refusals(cluster: &TestCluster) -> Result<()> {
     Ok(())
 }
 
+/// Returns the numbers of replicas, nodes and gateways of each release, in the order of `status`.
+async fn count_releases(cluster: &TestCluster) -> Result<Vec<[u32; 3]>> {
+    let releases = cluster.wait_for_catalog_voters().await?.processes.releases;
+    let counts = releases.iter().map(|release| {
+        [
+            release.replica_count,
+            release.node_count,
+            release.gateway_count,
+        ]
+    });
+    Ok(counts.collect())
+}
+
 /// Upgrades one process at a time. Checks that no request fails before the gateways' turn.
 async fn upgrade_processes(cluster: &mut TestCluster, load: &mut Load) -> Result<()> {
     let [replicas, nodes, gateways] = Role::ALL.map(|role| cluster.list_names(role));
-    for names in [&nodes[..3], &replicas, &nodes[3..]] {
+    cluster
+        .install_release(&nodes[..3], ReleaseVersion::Current)
+        .await?;
+    // No replica is upgraded yet, so the old release leads.
+    assert_eq!(count_releases(cluster).await?, [[5, 3, 2], [0, 3, 0]]);
+    for names in [&replicas, &nodes[3..]] {
         cluster
             .install_release(names, ReleaseVersion::Current)
             .await?;
@@ -174,15 +192,7 @@ async fn unfinalized_cluster_rolls_back_under_load() -> Result<()> {
     cluster.wipe_processes(&["catalog3"])?;
     cluster.start_and_wait(&["catalog3"]).await?;
     check_blockers(&cluster, &first_names).await?;
-    let releases = cluster.wait_for_catalog_voters().await?.processes.releases;
-    let counts = releases.iter().map(|release| {
-        [
-            release.replica_count,
-            release.node_count,
-            release.gateway_count,
-        ]
-    });
-    assert_eq!(Vec::from_iter(counts), [[2, 1, 1], [3, 5, 1]]);
+    assert_eq!(count_releases(&cluster).await?, [[2, 1, 1], [3, 5, 1]]);
 
     let mut other_names = Role::ALL.map(|role| cluster.list_names(role)).concat();
     other_names.retain(|name| !first_names.contains(&name.as_str()));
