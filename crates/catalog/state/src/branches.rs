@@ -14,7 +14,7 @@ use std::ops::Range;
 pub(crate) const BRANCHES_ROW: (Table<Branches>, u8) = (META.with_value_type(), 6);
 
 /// Changing it needs a feature level.
-const MAX_BRANCH_COUNT: usize = 1024;
+pub(crate) const MAX_BRANCH_COUNT: usize = 1024;
 
 /// The most recent branches of one history, each with its first commit index, oldest first.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -41,6 +41,12 @@ impl Branches {
 
     pub fn get_last_branch(&self) -> Branch {
         self.0.last().map(|entry| entry.1).unwrap_or_default()
+    }
+
+    /// Returns the last branch that starts before `index`.
+    pub fn find_branch_before(&self, index: CommitIndex) -> Option<Branch> {
+        let found = self.0.iter().rfind(|(first_index, _)| *first_index < index);
+        found.map(|&(_, branch)| branch)
     }
 
     /// Returns whether a branch starts within `indexes`, so that commits may have been lost there.

@@ -167,6 +167,10 @@ pub(crate) struct BucketRecord {
     /// `None` if the bucket's keys are plain.
     #[n(8)]
     pub sealed_names: Option<SealedNames>,
+    /// The last date of a deleted bucket of the same name, whose markers match no key of this one.
+    /// `None` below feature level 10.
+    #[n(9)]
+    pub predecessor_unix_ms: Option<u64>,
 }
 
 impl BucketRecord {
@@ -367,7 +371,7 @@ impl ObjectRecord {
 }
 
 /// The `Last-Modified` of a version, and the fields of its `ObjectRecord` that concern its date.
-#[derive(Clone, Copy, Debug, Encode, Decode)]
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
 pub(crate) struct VersionTimes {
     #[n(0)]
     pub modified_unix_ms: u64,
@@ -533,7 +537,8 @@ pub(crate) struct MarkerRecord {
     pub order: WriteOrder,
     #[n(1)]
     pub recorded_at: CommitIndex,
-    /// The times of a deleted key's last version. `None` below feature level 4.
+    /// The times of a deleted key's last version. `None` below feature level 4. For a deleted bucket,
+    /// they have the `predecessor_unix_ms` of its successor.
     #[n(2)]
     pub version_times: Option<VersionTimes>,
     /// The marker number of a deleted bucket. `None` below feature level 5.

@@ -223,8 +223,8 @@ pub struct LookupResponse {
     /// `None` means false.
     #[n(4)]
     pub is_date_weak: Option<bool>,
-    /// Whether the key's previous version had the same `Last-Modified`. `None` means false, or a
-    /// commit below feature level 6.
+    /// Whether another version of the key may have had the same `Last-Modified`. `None` means false,
+    /// or a commit below feature level 6.
     #[n(5)]
     pub is_date_shared: Option<bool>,
     /// Whether the version is not the query's `cached_version`, and exceeds its `max_segment_count`.
@@ -233,6 +233,10 @@ pub struct LookupResponse {
     /// `None` in a bucket without `BucketVersioning`.
     #[cbor(n(7), decode_with = "tagged::decode_strictly")]
     pub state: Option<VersionState>,
+    /// When the catalog lost commits that followed the version's. A date between its `Last-Modified`
+    /// and this one may be that of a lost version, and confirms nothing.
+    #[n(8)]
+    pub lost_until_unix_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]

@@ -151,6 +151,9 @@ pub struct VersionState {
     /// The `Last-Modified`, which advances whenever the version becomes current again.
     #[n(2)]
     pub date_unix_ms: u64,
+    /// `VersionHistory::get_first_start`. Release 0.9.0 does not send it.
+    #[n(3)]
+    pub first_date_unix_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -215,6 +218,9 @@ pub enum BucketChange {
     DeleteUnconfigured {
         #[n(0)]
         ignored_settings: Vec<String>,
+        /// From feature level 10. A sealed bucket counts as configured. False is sent as `None`.
+        #[n(1)]
+        requires_plain_names: Option<bool>,
     },
 }
 
@@ -312,6 +318,14 @@ impl VersionOperation {
             Self::ChangeVersion {
                 change: VersionChange::AddDeleteMarker { .. },
                 ..
+            }
+            | Self::ChangeBucket {
+                change:
+                    BucketChange::DeleteUnconfigured {
+                        requires_plain_names: Some(_),
+                        ..
+                    },
+                ..
             } => FeatureLevel::GUARDED_ERASURE,
             Self::Expire { .. }
             | Self::ChangeBucket {
@@ -354,6 +368,11 @@ pub struct VersionHistory {
 }
 
 impl VersionHistory {
+    /// Returns the date of the write of a version that has been noncurrent.
+    pub fn get_first_start(&self) -> Option<u64> {
+        self.ended_periods.first().map(|&(start, _)| start)
+    }
+
     /// Returns since when a noncurrent version has been noncurrent.
     pub fn get_last_end(&self) -> Option<u64> {
         self.ended_periods.last().map(|&(_, end)| end)

@@ -38,23 +38,34 @@ impl Client {
         .await
     }
 
-    /// Like `delete_bucket`, but refused with `BucketConfigured` if versioning is enabled, or if the
-    /// bucket has a setting other than `ignored_settings`.
+    /// Like `delete_bucket`, but refused with `BucketConfigured` if versioning is enabled, if the
+    /// bucket has a setting other than `ignored_settings`, or if it is sealed and `requires_plain_names`.
     pub async fn delete_unconfigured_bucket(
         &self,
         bucket: &str,
         ignored_settings: &[&str],
+        requires_plain_names: bool,
     ) -> Result<()> {
         let level = self.refresh_map().await?.membership.feature_level;
-        if level >= FeatureLevel::LIFECYCLE_AND_ERASURE {
-            let ignored_settings = Vec::from_iter(ignored_settings.iter().map(|&name| name.into()));
-            let change = BucketChange::DeleteUnconfigured { ignored_settings };
+        let build_change = |requires_plain_names| BucketChange::DeleteUnconfigured {
+            ignored_settings: Vec::from_iter(ignored_settings.iter().map(|&name| name.into())),
+            requires_plain_names,
+        };
+        if level >= FeatureLevel::GUARDED_ERASURE {
+            let change = build_change(requires_plain_names.then_some(true));
             return self.change_bucket(bucket, change).await;
         }
         // The ticket makes a change that arrives after this request wait for the deletion.
         let deletion = async {
             let (entry, ()) = tokio::join!(self.get_bucket(bucket), self.sample_position());
-            let mut is_configured = entry?.versioning.is_some_and(|state| state.is_enabled);
+            let entry = entry?;
+            if requires_plain_names && entry.sealed_names.is_some() {
+                return Err(ClientError::Refused(Refusal::BucketConfigured));
+            }
+            if level >= FeatureLevel::LIFECYCLE_AND_ERASURE {
+                return self.change_bucket(bucket, build_change(None)).await;
+            }
+            let mut is_configured = entry.versioning.is_some_and(|state| state.is_enabled);
             for name in LEVEL_8_BUCKET_SETTINGS {
                 let setting = SettingName {
                     bucket: Some(bucket.into()),

@@ -61,6 +61,8 @@ pub struct StoredObject {
     tags: std::result::Result<Tags, KeyId>,
     tags_revision: CommitIndex,
     date_strength: DateStrength,
+    lost_until_unix_ms: Option<u64>,
+    first_date_unix_ms: Option<u64>,
     lock: VersionLock,
 }
 
@@ -127,6 +129,16 @@ impl StoredObject {
 
     pub fn get_date_strength(&self) -> DateStrength {
         self.date_strength
+    }
+
+    /// Returns `LookupResponse::lost_until_unix_ms`.
+    pub fn get_lost_until_unix_ms(&self) -> Option<u64> {
+        self.lost_until_unix_ms
+    }
+
+    /// As in `ListedVersion`.
+    pub fn get_written_unix_ms(&self) -> u64 {
+        (self.first_date_unix_ms).unwrap_or(self.manifest.info.modified_unix_ms)
     }
 
     pub fn get_lock(&self) -> VersionLock {
@@ -225,6 +237,8 @@ impl Client {
             },
             tags_revision: response.tags_revision,
             lock: response.state.map(|state| state.lock).unwrap_or_default(),
+            lost_until_unix_ms: response.lost_until_unix_ms,
+            first_date_unix_ms: response.state.and_then(|state| state.first_date_unix_ms),
             date_strength: match (response.is_date_weak, response.is_date_shared) {
                 (Some(true), _) => DateStrength::Weak,
                 (_, Some(true)) => DateStrength::Shared,

@@ -34,8 +34,8 @@ pub struct ListedVersion {
 impl ListedVersion {
     /// Returns the date of its write. `object.info` has the date at which it last became the latest.
     pub fn get_written_unix_ms(&self) -> u64 {
-        let first_period = self.history.ended_periods.first();
-        first_period.map_or(self.object.info.modified_unix_ms, |&(start, _)| start)
+        let first_unix_ms = self.history.get_first_start();
+        first_unix_ms.unwrap_or(self.object.info.modified_unix_ms)
     }
 
     /// Returns the `after_version` with which a listing continues behind this version, even if it

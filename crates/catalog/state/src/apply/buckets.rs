@@ -47,6 +47,10 @@ impl ApplyTransaction {
             }
             result => result?,
         }
+        if record.inherited_marker_number.is_some() && self.get_rules().orders_bucket_successors {
+            let marker_key = Key::for_bucket_marker(request.hospital, bucket);
+            request.check_follows_date(self.find_signed_date(request, &marker_key)?)?;
+        }
         Ok(record)
     }
 
@@ -97,6 +101,9 @@ impl ApplyTransaction {
             versioning,
             versioning_ticket: None,
             sealed_names: None,
+            predecessor_unix_ms: marker
+                .and_then(|marker| marker.version_times)
+                .map(|times| times.modified_unix_ms),
         };
         if versioning.is_some() {
             self.set_history_start(record.number, created_unix_ms)?;
@@ -149,6 +156,9 @@ impl ApplyTransaction {
         self.remove_history_start(number)?;
         self.tables.remove(NAME_KEYS, &prefix)?;
         self.advance_signed_date(request, &key)?;
+        if self.get_rules().orders_bucket_successors {
+            self.advance_signed_date(request, &marker_key)?;
+        }
         let bucket_counts = Arc::make_mut(&mut self.state.bucket_counts);
         bucket_counts
             .entry(request.hospital)
@@ -164,6 +174,7 @@ impl ApplyTransaction {
                 .get_rules()
                 .inherits_object_markers
                 .then(|| record.get_marker_number()),
+            version_times: self.build_deleted_bucket_times(request, &record),
             ..self.build_marker(order)
         };
         Ok(self.insert_marker(&marker_key, &marker)?)
@@ -174,6 +185,7 @@ impl ApplyTransaction {
         request: &Request,
         bucket: &str,
         ignored_settings: &[String],
+        requires_plain_names: bool,
     ) -> RequestResult<()> {
         let record = self.require_bucket(request, bucket)?;
         let key = Key::for_bucket(request.hospital, bucket);
@@ -186,6 +198,7 @@ impl ApplyTransaction {
             .tables
             .list_rows(SETTINGS, &key, ignored_keys.len() + 1)?;
         if record.versioning.is_some_and(|state| state.is_enabled)
+            || (requires_plain_names && record.sealed_names.is_some())
             || settings.iter().any(|(key, _)| !ignored_keys.contains(key))
         {
             return Err(Refusal::BucketConfigured.into());

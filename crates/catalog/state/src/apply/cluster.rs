@@ -108,6 +108,7 @@ impl ApplyTransaction {
                 branch.started_unix_ms.checked_signed_diff(self.unix_ms);
         }
         self.state.branch = branch.id;
+        self.record_branch_second()?;
         Ok(self.tables.insert(
             BRANCHES_ROW.0,
             &Key::from_integer(BRANCHES_ROW.1),

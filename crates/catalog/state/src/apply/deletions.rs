@@ -107,8 +107,7 @@ impl ApplyTransaction {
         if let Some(record) = &older {
             self.remove_version_row(bucket, key, record)?;
         }
-        let older =
-            older.map(|record| record.renew_version(request, change.order, change.last_times));
+        let older = older.map(|record| record.renew_version(request, &change));
         self.set_current_version(request, change, older)
     }
 }

@@ -4,10 +4,10 @@
 
 use super::ApplyTransaction;
 use super::rules::ApplyRules;
-use super::version_dates::HTTP_DATE_RESOLUTION_MS;
 use super::version_dates::MAX_CLOCK_SKEW_MS;
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
+use crate::query::ambiguous_dates::HTTP_DATE_RESOLUTION_MS;
 use crate::records::{ObjectRecord, VersionTimes, WriteOrder};
 use crate::tables::OBJECTS;
 use coravel_protocol::command::{Mutation, MutationOrder, Refusal};

@@ -47,7 +47,13 @@ impl ApplyTransaction {
             }
             BucketChange::DeleteUnconfigured {
                 ref ignored_settings,
-            } => self.delete_unconfigured_bucket(request, bucket, ignored_settings),
+                requires_plain_names,
+            } => self.delete_unconfigured_bucket(
+                request,
+                bucket,
+                ignored_settings,
+                requires_plain_names == Some(true),
+            ),
         }
     }
 

@@ -29,6 +29,10 @@ impl ApplyTransaction {
             name_key_id: name_key.id,
             change_count: 0,
         });
+        if record.inherited_marker_number.is_some() && self.get_rules().records_shared_seconds {
+            // A plain predecessor has stored no date, and had none later than this.
+            (record.predecessor_unix_ms).get_or_insert(request.proposed_unix_ms);
+        }
         self.tables.insert(BUCKETS, &key, &record)?;
         let number_key = Key::from_integer(record.number.0);
         Ok(self

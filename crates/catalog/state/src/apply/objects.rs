@@ -36,6 +36,8 @@ pub(super) struct KeyChange<'a> {
     is_overtaken: bool,
     /// The times of the key's last version, which may have been deleted. `None` below feature level 4.
     pub last_times: Option<VersionTimes>,
+    /// The date of `latest`, if a new version must have a later one.
+    pub latest_unix_ms: Option<u64>,
     /// The stamp of the tags that a replacement under `Unmodified` carries over.
     kept_tags_start: Option<CommitIndex>,
     dates: KeyDates,
@@ -109,7 +111,7 @@ impl ApplyTransaction {
         named_at: CommitIndex,
         segments: Vec<SegmentKey>,
     ) -> ObjectRecord {
-        let summary = request.date_summary(&write.object.manifest.summary, change.last_times);
+        let summary = change.date_version(request, &write.object.manifest.summary);
         let mut record = ObjectRecord {
             sealed_tags: write.sealed_tags.clone(),
             tags_start: change.kept_tags_start.unwrap_or_default(),
@@ -257,6 +259,9 @@ impl ApplyTransaction {
             kept_tags_start: tags_start.filter(|_| keeps_tags),
             order,
             dates,
+            latest_unix_ms: (latest.as_ref())
+                .filter(|_| rules.separates_version_dates && bucket.versioning.is_some())
+                .map(|latest| latest.summary.get_date_unix_ms()),
             latest,
             discards_latest: false,
             is_overtaken,
@@ -329,12 +334,14 @@ impl ApplyTransaction {
         }
         if bucket.versioning.is_some() && next.is_none() {
             self.record_removed_key(change, &latest, request.proposed_unix_ms)?;
+            self.remove_version_positions(&bucket, key)?;
         }
         match next {
             Some(next) if !change.discards_latest && next.get_name() != latest.get_name() => {
                 self.demote_version(request, change, latest, next.summary.get_date_unix_ms())
             }
-            _ => self.supersede_object(request, &bucket, key, &latest),
+            Some(_) => self.supersede_version(request, &bucket, key, &latest),
+            None => self.supersede_object(request, &bucket, key, &latest),
         }
     }
 

@@ -61,6 +61,14 @@ pub(super) struct ApplyRules {
     pub dates_expired_leases: bool,
     /// The row of a dead segment is trimmed only if the segment is dead without it.
     pub keeps_dead_rows_of_expired_leases: bool,
+    /// In a bucket with versioning, a version is dated a millisecond or more after its predecessor.
+    pub separates_version_dates: bool,
+    /// The position of a promoted version stays after its removal, while its key has a version.
+    pub keeps_removed_positions: bool,
+    /// A branch and a replaced bucket store the last date that a vanished version may share.
+    pub records_shared_seconds: bool,
+    /// A request that its signer signed before a bucket's deletion stays out of the successor.
+    pub orders_bucket_successors: bool,
 }
 
 impl ApplyRules {
@@ -104,6 +112,10 @@ impl ApplyRules {
             records_lock_digests: level >= LOCK_DIGEST_LEVEL,
             dates_expired_leases: level >= FeatureLevel::GUARDED_ERASURE,
             keeps_dead_rows_of_expired_leases: level >= FeatureLevel::GUARDED_ERASURE,
+            separates_version_dates: level >= FeatureLevel::GUARDED_ERASURE,
+            keeps_removed_positions: level >= FeatureLevel::GUARDED_ERASURE,
+            records_shared_seconds: level >= FeatureLevel::GUARDED_ERASURE,
+            orders_bucket_successors: level >= FeatureLevel::GUARDED_ERASURE,
         }
     }
 }

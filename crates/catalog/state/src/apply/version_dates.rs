@@ -1,13 +1,15 @@
 //! Dates a version at its commit, and flags a date that does not identify it.
 
+use super::objects::KeyChange;
 use super::order::RequestOrder;
 use super::{ApplyTransaction, Request};
+use crate::branches::MAX_BRANCH_COUNT;
 use crate::error::StateResult;
-use crate::records::{ObjectRecord, VersionTimes};
+use crate::keys::Key;
+use crate::query::ambiguous_dates::{BRANCH_SECONDS_ROW, HTTP_DATE_RESOLUTION_MS};
+use crate::records::{BucketRecord, ObjectRecord, VersionTimes};
 use coravel_types::ManifestSummary;
 
-/// The resolution of `Last-Modified` and of the date conditions.
-pub(super) const HTTP_DATE_RESOLUTION_MS: u64 = 1000;
 /// The documented limit of a day. A version that is dated further ahead does not date its successors.
 pub const MAX_CLOCK_SKEW_MS: u64 = 86_400_000;
 
@@ -32,7 +34,56 @@ impl Request {
     }
 }
 
+impl KeyChange<'_> {
+    /// Returns `summary` with the date of the key's next version. Clients tell versions apart by their
+    /// milliseconds. The second never advances for that, so a busy key is not dated in the future.
+    pub fn date_version(&self, request: &Request, summary: &ManifestSummary) -> ManifestSummary {
+        let mut summary = request.date_summary(summary, self.last_times);
+        let date_unix_ms = summary.get_date_unix_ms();
+        let last_unix_ms =
+            date_unix_ms - date_unix_ms % HTTP_DATE_RESOLUTION_MS + (HTTP_DATE_RESOLUTION_MS - 1);
+        if let Some(latest_unix_ms) = self.latest_unix_ms
+            && (date_unix_ms..=last_unix_ms).contains(&latest_unix_ms)
+        {
+            let next_unix_ms = last_unix_ms.min(latest_unix_ms + 1);
+            summary.date_offset_ms = Some(next_unix_ms - summary.modified_unix_ms);
+        }
+        summary
+    }
+}
+
 impl ApplyTransaction {
+    /// Call it when a branch starts, which is where a restore or a rollback loses commits.
+    pub(super) fn record_branch_second(&mut self) -> StateResult<()> {
+        let last_date_unix_ms = self.state.header.last_date_unix_ms;
+        let Some(unix_ms) = last_date_unix_ms.filter(|_| self.get_rules().records_shared_seconds)
+        else {
+            return Ok(());
+        };
+        let mut seconds = self.tables.read_branch_seconds()?;
+        seconds.insert(unix_ms / HTTP_DATE_RESOLUTION_MS);
+        if seconds.len() > MAX_BRANCH_COUNT {
+            seconds.pop_first();
+        }
+        let (table, key) = BRANCH_SECONDS_ROW;
+        self.tables.insert(table, &Key::from_integer(key), &seconds)
+    }
+
+    /// Returns the `version_times` of the marker of `bucket`, which `request` deletes. A plain bucket
+    /// needs none, unless it passes on those of a sealed one: the markers of its keys have their dates.
+    pub(super) fn build_deleted_bucket_times(
+        &self,
+        request: &Request,
+        bucket: &BucketRecord,
+    ) -> Option<VersionTimes> {
+        let has_unmatched_markers =
+            bucket.sealed_names.is_some() || bucket.shares_second(request.proposed_unix_ms);
+        (has_unmatched_markers && self.get_rules().records_shared_seconds).then(|| VersionTimes {
+            modified_unix_ms: request.proposed_unix_ms,
+            ..VersionTimes::default()
+        })
+    }
+
     /// Fills the fields of `record` that relate its date to that of the key's `last` version.
     pub(super) fn flag_version_date(
         &self,

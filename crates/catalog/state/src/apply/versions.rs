@@ -8,9 +8,7 @@ use super::objects::KeyChange;
 use super::{ApplyTransaction, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
-use crate::records::{
-    BucketRecord, NameRecord, ObjectRecord, VersionFields, VersionTimes, WriteOrder,
-};
+use crate::records::{BucketRecord, NameRecord, ObjectRecord, VersionFields};
 use crate::tables::{NAMES, VERSION_POSITIONS, VERSIONS};
 use bytes::Bytes;
 use coravel_protocol::command::{ObjectName, Precondition, Refusal};
@@ -83,7 +81,7 @@ impl KeyChange<'_> {
             sealed_attributes: Bytes::new(),
             date_offset_ms: None,
         };
-        let summary = request.date_summary(&summary, self.last_times);
+        let summary = self.date_version(request, &summary);
         Some(ObjectRecord {
             fields: self.build_version_fields(request, &summary),
             ..ObjectRecord::new(summary, self.order, CommitIndex(0), Vec::new())
@@ -92,18 +90,13 @@ impl KeyChange<'_> {
 }
 
 impl ObjectRecord {
-    /// Gives a noncurrent version the key's `order`, and a date that follows the `last` version's.
+    /// Gives a noncurrent version the order of `change`, and a date that follows the last version's.
     /// With its former date, a date condition would take it for that version.
-    pub(super) fn renew_version(
-        mut self,
-        request: &Request,
-        order: WriteOrder,
-        last: Option<VersionTimes>,
-    ) -> Self {
+    pub(super) fn renew_version(mut self, request: &Request, change: &KeyChange) -> Self {
         self.edit_fields().is_latest = true;
         Self {
-            summary: request.date_summary(&self.summary, last),
-            order,
+            summary: change.date_version(request, &self.summary),
+            order: change.order,
             is_date_weak: None,
             is_date_shared: None,
             date_before_tags: None,
@@ -241,7 +234,7 @@ impl ApplyTransaction {
             return Ok(());
         }
         self.remove_version_row(&bucket, key, &record)?;
-        let mut record = record.renew_version(request, change.order, change.last_times);
+        let mut record = record.renew_version(request, &change);
         record.edit_fields().position = request.get_position();
         Ok(self.set_current_version(request, change, Some(record))?)
     }
@@ -290,7 +283,48 @@ impl ApplyTransaction {
         record: &ObjectRecord,
     ) -> StateResult<()> {
         self.remove_version_row(bucket, key, record)?;
+        self.supersede_version(request, bucket, key, record)
+    }
+
+    /// `supersede_object` for a key that keeps another version. A listing can continue from the name
+    /// of `record`, so its position stays until `remove_version_positions`.
+    pub(super) fn supersede_version(
+        &mut self,
+        request: &Request,
+        bucket: &BucketRecord,
+        key: &str,
+        record: &ObjectRecord,
+    ) -> StateResult<()> {
+        if self.get_rules().keeps_removed_positions && record.get_name() != VersionName::Null {
+            self.insert_version_position(bucket, key, record)?;
+        }
         self.supersede_object(request, bucket, key, record)
+    }
+
+    /// Call it when `key` loses its last version.
+    pub(super) fn remove_version_positions(
+        &mut self,
+        bucket: &BucketRecord,
+        key: &str,
+    ) -> StateResult<()> {
+        if !self.get_rules().keeps_removed_positions {
+            return Ok(());
+        }
+        let prefix = Key::for_object(bucket.number, key);
+        self.tables.remove_rows(VERSION_POSITIONS, &prefix)
+    }
+
+    fn insert_version_position(
+        &mut self,
+        bucket: &BucketRecord,
+        key: &str,
+        record: &ObjectRecord,
+    ) -> StateResult<()> {
+        let Some(position_key) = build_position_key(bucket, key, record) else {
+            return Ok(());
+        };
+        self.tables
+            .insert(VERSION_POSITIONS, &position_key, &record.get_position())
     }
 
     pub(super) fn insert_version_row(
@@ -299,11 +333,7 @@ impl ApplyTransaction {
         key: &str,
         record: &ObjectRecord,
     ) -> StateResult<()> {
-        if let Some(position_key) = build_position_key(bucket, key, record) {
-            let position = record.get_position();
-            self.tables
-                .insert(VERSION_POSITIONS, &position_key, &position)?;
-        }
+        self.insert_version_position(bucket, key, record)?;
         self.count_noncurrent_version(record, 1);
         self.update_version_row(bucket, key, record)
     }

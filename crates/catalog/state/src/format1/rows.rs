@@ -145,7 +145,7 @@ define_frozen! {
         created_unix_ms: u64,
     } with {
         inherited_marker_number: None, ticket: None, versioning: None, versioning_ticket: None,
-        sealed_names: None
+        sealed_names: None, predecessor_unix_ms: None
     }
 
     struct Setting => coravel_protocol::query::Setting {

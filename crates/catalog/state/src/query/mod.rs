@@ -1,5 +1,6 @@
 //! Answers queries from one view.
 
+pub(crate) mod ambiguous_dates;
 mod controller;
 mod erasure;
 mod group_index;
@@ -59,7 +60,10 @@ impl View {
             }
             Query::LookupObject(query) => {
                 let (bucket, record) = self.require_object(get_hospital()?, query, name_key_id)?;
-                encode_response(query, self.lookup_object(&bucket, record, query)?)
+                encode_response(
+                    query,
+                    self.lookup_object(get_hospital()?, &bucket, record, query)?,
+                )
             }
             Query::ListObjects(query) => {
                 encode_response(query, self.list_objects(get_hospital()?, query)?)
@@ -157,7 +161,7 @@ impl View {
         }
         Ok(Some(encode_response(
             lookup,
-            self.lookup_object(&bucket, record, lookup)?,
+            self.lookup_object(hospital, &bucket, record, lookup)?,
         )))
     }
 
@@ -176,11 +180,13 @@ impl View {
 
     fn lookup_object(
         &self,
+        hospital: HospitalId,
         bucket: &BucketRecord,
         record: ObjectRecord,
         query: &LookupObject,
     ) -> RequestResult<LookupResponse> {
         let state = bucket.versioning.map(|_| record.build_state());
+        let dates = self.find_ambiguous_dates(hospital, bucket, &record)?;
         let is_cached = query.cached_version == Some(record.summary.version);
         let max_count = query.max_segment_count;
         let is_too_large =
@@ -195,7 +201,8 @@ impl View {
             sealed_tags: record.sealed_tags,
             tags_revision: record.tags_start,
             is_date_weak: record.is_date_weak,
-            is_date_shared: record.is_date_shared,
+            is_date_shared: record.is_date_shared.or(dates.is_shared.then_some(true)),
+            lost_until_unix_ms: dates.lost_until_unix_ms,
             map_version: self.state.map.version,
         })
     }

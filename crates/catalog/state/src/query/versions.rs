@@ -120,6 +120,7 @@ impl ObjectRecord {
                 legal_hold: fields.legal_hold,
             },
             date_unix_ms: self.summary.get_date_unix_ms(),
+            first_date_unix_ms: fields.history.get_first_start(),
         }
     }
 }
@@ -220,7 +221,11 @@ impl View {
         let record = self.tables.find_version_by_name(bucket, key, name)?;
         let position = match (record, name) {
             (Some(record), _) => record.get_position(),
-            (None, VersionName::Unique { ticket, .. }) => ticket,
+            (None, VersionName::Unique { ticket, .. }) => {
+                let position_key = Key::for_version_position(bucket, key, name);
+                let position = self.tables.get(VERSION_POSITIONS, &position_key)?;
+                position.unwrap_or(ticket)
+            }
             (None, VersionName::Null) => return Ok(Key::for_object(bucket, key)),
         };
         // An older version becomes current, and so moves to `OBJECTS`, when the newer ones are removed.

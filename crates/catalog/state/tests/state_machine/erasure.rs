@@ -402,7 +402,10 @@ fn unconfigured_deletion_is_refused_for_any_other_setting() {
     for (ignored, expected) in [("ne", Err(Refusal::BucketConfigured)), ("new", Ok(()))] {
         let ignored_settings = vec![ignored.into()];
         assert_eq!(
-            catalog.change_bucket(BucketChange::DeleteUnconfigured { ignored_settings }),
+            catalog.change_bucket(BucketChange::DeleteUnconfigured {
+                ignored_settings,
+                requires_plain_names: None
+            }),
             expected
         );
     }

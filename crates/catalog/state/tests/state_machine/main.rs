@@ -3,6 +3,7 @@
 mod access;
 mod adoption;
 mod affected_objects;
+mod ambiguous_dates;
 mod dates;
 mod erasure;
 mod events;

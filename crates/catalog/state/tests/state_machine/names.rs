@@ -8,9 +8,10 @@ use coravel_protocol::command::*;
 use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::names::*;
 use coravel_protocol::query::*;
+use coravel_protocol::versions::BucketChange;
 use coravel_types::{FeatureLevel, NameKeyId};
 
-const ID: NameKeyId = NameKeyId([1; 16]);
+pub const ID: NameKeyId = NameKeyId([1; 16]);
 const OTHER_ID: NameKeyId = NameKeyId([2; 16]);
 
 fn build_name_key(id: NameKeyId, copies: &[u8]) -> SealedNameKey {
@@ -26,7 +27,7 @@ impl VersionHarness {
         catalog
     }
 
-    fn recreate_sealed_bucket(&mut self) -> Outcome {
+    pub fn recreate_sealed_bucket(&mut self) -> Outcome {
         let bucket = BUCKET.into();
         self.apply_operation(Operation::DeleteBucket { bucket })?;
         let operation = Operation::CreateSealedBucket {
@@ -192,4 +193,19 @@ fn cursor_survives_an_election_and_no_loss_of_commits() {
         catalog.read_changes(old_cursor),
         Err(Refusal::CursorExpired)
     );
+}
+
+#[test]
+fn deletion_that_requires_plain_names_keeps_a_sealed_successor() {
+    let mut catalog = VersionHarness::with_level(FeatureLevel::GUARDED_ERASURE);
+    catalog.recreate_sealed_bucket().unwrap();
+    for (requires_plain_names, expected) in
+        [(Some(true), Err(Refusal::BucketConfigured)), (None, Ok(()))]
+    {
+        let change = BucketChange::DeleteUnconfigured {
+            ignored_settings: Vec::new(),
+            requires_plain_names,
+        };
+        assert_eq!(catalog.change_bucket(change), expected);
+    }
 }

@@ -294,3 +294,84 @@ fn delete_marker_of_a_restore_needs_enabled_versioning_at_its_commit() {
     let marker_flags = Vec::from_iter(entries.iter().map(|entry| entry.is_delete_marker));
     assert_eq!(marker_flags, [true, false]);
 }
+
+#[test]
+fn listing_continues_behind_a_removed_promoted_version() {
+    for is_overwritten in [false, true] {
+        let mut catalog = VersionHarness::with_level(FeatureLevel::GUARDED_ERASURE);
+        catalog.set_versioning(true).unwrap();
+        let [promoted, second, third] = [(); 3].map(|()| catalog.put_version("a"));
+        catalog.promote_version("a", promoted).unwrap();
+        if is_overwritten {
+            catalog.put_version("a");
+        }
+        catalog.remove_version(promoted, false).unwrap();
+        let list_names = |catalog: &VersionHarness| {
+            let entries = catalog.list_page(Some(("a", promoted)), 10).entries;
+            Vec::from_iter(entries.iter().map(|entry| entry.name))
+        };
+        assert_eq!(list_names(&catalog), [third, second]);
+    }
+}
+
+#[test]
+fn key_without_versions_leaves_no_position_of_a_promoted_one() {
+    let mut catalog = VersionHarness::with_level(FeatureLevel::GUARDED_ERASURE);
+    catalog.set_versioning(true).unwrap();
+    let names = [(); 2].map(|()| catalog.put_version("patient"));
+    catalog.promote_version("patient", names[0]).unwrap();
+    for name in names {
+        let deletion = build_deletion("patient", Some(name));
+        catalog.delete_versions(vec![deletion]).unwrap();
+    }
+    let through_unix_ms = catalog.harness.unix_ms;
+    catalog.harness.end_grace_periods(through_unix_ms);
+    for command in [
+        InternalCommand::TrimKeyPeriods { through_unix_ms },
+        InternalCommand::TrimRemovals { through_unix_ms },
+    ] {
+        catalog.harness.apply_internal(command).unwrap();
+    }
+    let snapshot = catalog.harness.export_snapshot();
+    assert!(!snapshot.windows(7).any(|bytes| bytes == b"patient"));
+}
+
+#[test]
+fn versions_of_one_millisecond_get_distinct_dates_within_their_second() {
+    let mut catalog = VersionHarness::with_level(FeatureLevel::GUARDED_ERASURE);
+    catalog.set_versioning(true).unwrap();
+    let second_unix_ms = catalog.date_unix_ms.next_multiple_of(1000);
+    for index in 0..5 {
+        catalog.date_unix_ms = second_unix_ms + 995;
+        if index % 2 == 0 {
+            catalog.put_version("a");
+        } else {
+            let deletion = build_delete("a", Precondition::None);
+            catalog.apply_operation(deletion).unwrap();
+        }
+    }
+    let entries = catalog.list_all_versions(10).into_iter();
+    let dates = entries.map(|entry| entry.summary.get_date_unix_ms() - second_unix_ms);
+    assert_eq!(Vec::from_iter(dates), [999, 999, 998, 997, 996]);
+}
+
+#[test]
+fn write_that_was_signed_before_a_deletion_stays_out_of_the_next_bucket() {
+    let mut catalog = VersionHarness::with_level(FeatureLevel::GUARDED_ERASURE);
+    catalog.signed_unix_s = Some(110);
+    let (bucket, created_unix_ms) = (String::from(BUCKET), catalog.date_unix_ms);
+    let deletion = Operation::DeleteBucket {
+        bucket: bucket.clone(),
+    };
+    let creation = Operation::CreateBucket {
+        bucket,
+        created_unix_ms,
+    };
+    for operation in [deletion, creation] {
+        catalog.apply_operation(operation).unwrap();
+    }
+    catalog.signed_unix_s = Some(100);
+    assert_eq!(catalog.put_locked("a", None), Err(Refusal::SignedTooEarly));
+    catalog.signed_unix_s = Some(110);
+    catalog.put_locked("a", None).unwrap();
+}

@@ -1,7 +1,6 @@
 //! Buckets and their configuration.
 
 use super::attributes::{convert_time, create_owner};
-use super::object_lock::check_existing_lock;
 use super::sealed_names::{check_names_option, format_location_name, parse_names_option};
 use super::{Operations, Reply, public_access};
 use crate::access::{Caller, Resource, Right};
@@ -9,12 +8,37 @@ use crate::config::DEFAULT_REGION;
 use crate::cors::{self, CorsRule};
 use crate::error::IntoS3Result;
 use crate::setting::{read_setting, replace_setting};
-use coravel_client::{BucketChange, ClientError, Refusal};
+use coravel_client::{BucketChange, Client, ClientError, Refusal, TicketScope};
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 const MAX_CORS_RULE_COUNT: usize = 100;
 const MAX_CORS_SIZE: usize = 64 * 1024;
+
+/// Succeeds if `bucket`, which a creation has found to exist, has the options of that creation.
+async fn check_existing_bucket(
+    client: &Client,
+    bucket: &str,
+    is_locked: bool,
+    names_option: Option<bool>,
+) -> S3Result {
+    if !is_locked && names_option.is_none() {
+        return Ok(());
+    }
+    let entry = match client.get_bucket(bucket).await {
+        // The creation's ticket has ended early, for example at an election.
+        Err(ClientError::Refused(Refusal::NoSuchBucket)) => Err(ClientError::OrderUnknown),
+        result => result,
+    };
+    let entry = entry.into_s3()?;
+    if is_locked && !entry.versioning.is_some_and(|state| state.is_lock_enabled) {
+        return Err(s3_error!(
+            BucketAlreadyOwnedByYou,
+            "the bucket exists, and does not have Object Lock"
+        ));
+    }
+    names_option.map_or(Ok(()), |is_sealed| check_names_option(&entry, is_sealed))
+}
 
 pub(super) async fn create_bucket(
     operations: &Operations,
@@ -37,27 +61,27 @@ pub(super) async fn create_bucket(
         caller.check_right(Right::Configure, bucket, Resource::Bucket)?;
     }
     let is_locked = input.object_lock_enabled_for_bucket == Some(true);
-    let result = if names_option.unwrap_or(operations.seal_new_buckets) {
-        client.create_sealed_bucket(bucket, is_locked).await
-    } else if is_locked {
-        client
-            .change_bucket(bucket, BucketChange::CreateLocked)
-            .await
-    } else {
-        client.create_bucket(bucket).await
-    };
-    match result {
-        // As in Amazon's us-east-1, creating one's own bucket again succeeds.
-        Err(ClientError::Refused(Refusal::BucketExists)) => {
-            if is_locked {
-                check_existing_lock(client, bucket).await?;
+    let creation = async {
+        let result = if names_option.unwrap_or(operations.seal_new_buckets) {
+            client.create_sealed_bucket(bucket, is_locked).await
+        } else if is_locked {
+            client
+                .change_bucket(bucket, BucketChange::CreateLocked)
+                .await
+        } else {
+            client.create_bucket(bucket).await
+        };
+        match result {
+            // As in Amazon's us-east-1, creating one's own bucket again succeeds.
+            Err(ClientError::Refused(Refusal::BucketExists)) => {
+                check_existing_bucket(client, bucket, is_locked, names_option).await
             }
-            if let Some(is_sealed) = names_option {
-                check_names_option(&client.get_bucket(bucket).await.into_s3()?, is_sealed)?;
-            }
+            result => result.into_s3(),
         }
-        result => result.into_s3()?,
-    }
+    };
+    // A later deletion waits for the ticket, and so for the check of the existing bucket.
+    let scope = TicketScope::Bucket(bucket.clone());
+    client.run_with_ticket(scope, Box::pin(creation)).await?;
     Ok(S3Response::new(CreateBucketOutput {
         location: Some(format!("/{}", input.bucket)),
     }))
@@ -72,21 +96,13 @@ pub(super) async fn delete_bucket(
     let result =
         if Caller::from_request(&request)?.has_right(Right::Configure, bucket, Resource::Bucket) {
             client.delete_bucket(bucket).await
-        } else if !operations.seal_new_buckets
-            && client
-                .get_bucket(bucket)
-                .await
-                .into_s3()?
-                .sealed_names
-                .is_some()
-        {
-            // The next bucket would have plain names. A bucket's form never changes, so this check stays valid.
-            Err(ClientError::Refused(Refusal::BucketConfigured))
         } else {
             // The write right covers the first, and the second has no effect.
             let ignored_settings = [cors::SETTING_NAME, public_access::SETTING_NAME];
+            // The successor of a sealed bucket would have plain names.
+            let requires_plain_names = !operations.seal_new_buckets;
             client
-                .delete_unconfigured_bucket(bucket, &ignored_settings)
+                .delete_unconfigured_bucket(bucket, &ignored_settings, requires_plain_names)
                 .await
         };
     if let Err(error @ ClientError::Refused(Refusal::BucketConfigured)) = result {

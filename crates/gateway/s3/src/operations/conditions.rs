@@ -4,12 +4,13 @@ use super::attributes::{convert_etag, convert_time};
 use crate::error::{IntoS3Result, convert_client_error, create_conflict_error};
 use crate::http::{get_header_text, parse_http_date};
 use coravel_client::{
-    Client, ClientError, DateStrength, ObjectInfo, ObjectName, Precondition, Refusal,
+    Client, ClientError, DateStrength, ObjectInfo, ObjectName, Precondition, Refusal, StoredObject,
 };
 use hyper::HeaderMap;
 use hyper::header::HeaderValue;
 use s3s::dto::{ETag, ETagCondition, Timestamp};
 use s3s::{S3Result, s3_error};
+use std::cmp::Ordering;
 
 /// Whether the header `name`, a list of entity tags or `*`, matches. `None` if it is absent. An
 /// empty list matches nothing. The raw header is used because s3s parses a list as one tag.
@@ -31,16 +32,23 @@ fn match_etag(
     }))
 }
 
-/// A date that equals a weak `Last-Modified` may be that of an earlier version.
+/// A date that equals a weak `Last-Modified` may be that of an earlier version, and a later one up to
+/// `lost_until_unix_ms` that of a lost version.
 fn is_modified_since(
     headers: &HeaderMap,
     name: &str,
     info: &ObjectInfo,
     is_date_weak: bool,
+    lost_until_unix_ms: Option<u64>,
 ) -> Option<bool> {
     let time = Timestamp::from(parse_http_date(get_header_text(headers, name)?)?);
-    let modified_time = convert_time(info.modified_unix_ms);
-    Some(modified_time > time || (is_date_weak && modified_time == time))
+    Some(match time.cmp(&convert_time(info.modified_unix_ms)) {
+        Ordering::Less => true,
+        Ordering::Equal => is_date_weak,
+        Ordering::Greater => {
+            lost_until_unix_ms.is_some_and(|unix_ms| time <= convert_time(unix_ms))
+        }
+    })
 }
 
 /// Evaluates the conditions whose header names start with `prefix`, in the order of RFC 9110.
@@ -48,14 +56,17 @@ fn is_modified_since(
 ///
 /// A shared date confirms neither a cached copy nor a range, which could be of the earlier version.
 /// A whole object still satisfies `If-Unmodified-Since` with it, so that a restarted download succeeds.
+/// `object` is the lookup of `info`. Without it, the dates are assumed to be unambiguous.
 pub(super) fn check_read_conditions(
     headers: &HeaderMap,
     prefix: &str,
     info: &ObjectInfo,
-    strength: DateStrength,
+    object: Option<&StoredObject>,
     part_number: Option<i32>,
 ) -> S3Result<bool> {
     let get_name = |suffix| format!("{prefix}{suffix}");
+    let strength = object.map_or(DateStrength::Unique, StoredObject::get_date_strength);
+    let lost_until_unix_ms = object.and_then(StoredObject::get_lost_until_unix_ms);
     let is_date_shared = strength != DateStrength::Unique;
     let is_date_weak = strength == DateStrength::Weak
         || (is_date_shared && (part_number.is_some() || headers.contains_key(get_name("range"))));
@@ -67,6 +78,7 @@ pub(super) fn check_read_conditions(
                 &get_name("if-unmodified-since"),
                 info,
                 is_date_weak,
+                lost_until_unix_ms,
             )
         });
     if has_changed == Some(true) {
@@ -78,6 +90,7 @@ pub(super) fn check_read_conditions(
             &get_name("if-modified-since"),
             info,
             is_date_shared,
+            lost_until_unix_ms,
         )
         .map(|modified| !modified)
     });

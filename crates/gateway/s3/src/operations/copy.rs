@@ -64,7 +64,7 @@ async fn open_source<T>(
         &request.headers,
         "x-amz-copy-source-",
         object.get_info(),
-        object.get_date_strength(),
+        Some(&object),
         None,
     )? {
         return Err(s3_error!(

@@ -1,6 +1,6 @@
 //! The conditions of a deletion on an object's ETag, size and date.
 
-use super::attributes::{convert_etag, convert_time};
+use super::attributes::{convert_etag, convert_exact_time, convert_time};
 use super::versioning::convert_version_error;
 use crate::error::convert_client_error;
 use coravel_client::{
@@ -25,9 +25,20 @@ impl DeleteConditions {
     pub fn check_object(&self, object: &StoredObject, version: Option<VersionName>) -> S3Result {
         let info = object.get_info();
         let current_etag = convert_etag(&info.attributes);
+        let has_id = matches!(version, Some(VersionName::Unique { .. }));
         // A date that the key's previous version had too does not identify this one.
-        let is_identified = object.get_date_strength() == DateStrength::Unique
-            || matches!(version, Some(VersionName::Unique { .. }));
+        let is_identified = has_id || object.get_date_strength() == DateStrength::Unique;
+        // ListObjectVersions shows the date of the write, which only an ID ties to this version.
+        let dates = [
+            Some(info.modified_unix_ms),
+            has_id.then(|| object.get_written_unix_ms()),
+        ];
+        let has_date = |time: &Timestamp| {
+            let mut dates = dates.into_iter().flatten();
+            dates.any(|unix_ms| {
+                *time == convert_time(unix_ms) || *time == convert_exact_time(unix_ms)
+            })
+        };
         let reason = match self {
             Self {
                 etag: Some(etag), ..
@@ -40,9 +51,7 @@ impl DeleteConditions {
             Self {
                 modified_time: Some(time),
                 ..
-            } if *time != convert_time(info.modified_unix_ms) => {
-                "the time is not the object's Last-Modified"
-            }
+            } if !has_date(time) => "the time is not the object's Last-Modified",
             Self {
                 modified_time: Some(_),
                 ..

@@ -162,17 +162,6 @@ async fn require_object_lock(client: &Client, bucket: &str) -> S3Result {
         .into_s3()
 }
 
-/// Succeeds for an existing bucket only if that has Object Lock.
-pub(super) async fn check_existing_lock(client: &Client, bucket: &str) -> S3Result {
-    let settings = find_lock_settings(client, bucket).await?;
-    settings.map(drop).ok_or_else(|| {
-        s3_error!(
-            BucketAlreadyOwnedByYou,
-            "the bucket exists, and does not have Object Lock"
-        )
-    })
-}
-
 pub(super) async fn get_object_lock_configuration(
     operations: &Operations,
     request: S3Request<GetObjectLockConfigurationInput>,

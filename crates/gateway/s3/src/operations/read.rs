@@ -12,7 +12,7 @@ use super::versioning::{convert_version_error, get_version_id, lookup_version, p
 use super::{Operations, Reply};
 use crate::error::{IntoS3Result, create_custom_error};
 use crate::http::{RequestState, get_header_text};
-use coravel_client::{DateStrength, ObjectInfo, ObjectName, StoredObject};
+use coravel_client::{ObjectInfo, ObjectName, StoredObject};
 use futures::{StreamExt, stream};
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
@@ -34,8 +34,7 @@ pub(super) async fn get_object(
     let name = create_name(&input.bucket, &input.key);
     let predict_range = |info: &ObjectInfo| {
         let (headers, part_number) = (&request.headers, input.part_number);
-        let is_unmodified =
-            check_read_conditions(headers, "", info, DateStrength::Unique, part_number).ok()?;
+        let is_unmodified = check_read_conditions(headers, "", info, None, part_number).ok()?;
         let selection = select_range(headers, info, part_number).ok()?;
         (!is_unmodified).then(|| selection.unwrap_or(0..info.size))
     };
@@ -119,8 +118,8 @@ pub(super) fn enforce_read_conditions<T>(
     object: &StoredObject,
     part_number: Option<i32>,
 ) -> S3Result {
-    let (info, strength) = (object.get_info(), object.get_date_strength());
-    if check_read_conditions(&request.headers, "", info, strength, part_number)? {
+    let info = object.get_info();
+    if check_read_conditions(&request.headers, "", info, Some(object), part_number)? {
         let mut error = S3Error::new(S3ErrorCode::NotModified);
         error.set_headers(create_object_headers(request, info)?);
         return Err(error);

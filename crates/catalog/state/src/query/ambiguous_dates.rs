@@ -1,0 +1,68 @@
+//! Which dates in a request's condition may be those of a version that the catalog cannot see: one that
+//! a restore or a rollback has lost, or one of a replaced bucket (journal/version-dates.md).
+
+use crate::error::StateResult;
+use crate::keys::Key;
+use crate::records::{BucketRecord, ObjectRecord};
+use crate::tables::{META, Table, Tables};
+use crate::view::View;
+use coravel_types::HospitalId;
+use std::collections::BTreeSet;
+
+/// The resolution of `Last-Modified` and of the date conditions.
+pub(crate) const HTTP_DATE_RESOLUTION_MS: u64 = 1000;
+/// The second of the last mutation before each recent branch. Absent below feature level 10.
+pub(crate) const BRANCH_SECONDS_ROW: (Table<BTreeSet<u64>>, u8) = (META.with_value_type(), 60);
+
+pub(super) struct AmbiguousDates {
+    /// Whether such a version may have had the same `Last-Modified`.
+    pub is_shared: bool,
+    /// As in `LookupResponse`.
+    pub lost_until_unix_ms: Option<u64>,
+}
+
+impl BucketRecord {
+    /// Returns whether a version of the bucket's predecessor may have had the second of `unix_ms`.
+    pub(crate) fn shares_second(&self, unix_ms: u64) -> bool {
+        self.predecessor_unix_ms.is_some_and(|last_unix_ms| {
+            last_unix_ms / HTTP_DATE_RESOLUTION_MS == unix_ms / HTTP_DATE_RESOLUTION_MS
+        })
+    }
+}
+
+impl Tables {
+    pub(crate) fn read_branch_seconds(&self) -> StateResult<BTreeSet<u64>> {
+        let (table, key) = BRANCH_SECONDS_ROW;
+        Ok(self
+            .get(table, &Key::from_integer(key))?
+            .unwrap_or_default())
+    }
+}
+
+impl View {
+    pub(super) fn find_ambiguous_dates(
+        &self,
+        hospital: HospitalId,
+        bucket: &BucketRecord,
+        record: &ObjectRecord,
+    ) -> StateResult<AmbiguousDates> {
+        let header = &self.state.header;
+        let lost_at = self.tables.find_last_loss(header, hospital)?;
+        let lost_until_unix_ms = if record.committed_at.unwrap_or(record.named_at) > lost_at {
+            None
+        } else if lost_at == header.incarnation_started_at {
+            header.restored_unix_ms
+        } else {
+            let branch = self.tables.read_branches()?.find_branch_before(lost_at);
+            branch.map(|branch| branch.started_unix_ms)
+        };
+        let date_unix_ms = record.summary.get_date_unix_ms();
+        let second = date_unix_ms / HTTP_DATE_RESOLUTION_MS;
+        Ok(AmbiguousDates {
+            is_shared: bucket.shares_second(date_unix_ms)
+                || (lost_until_unix_ms.is_some()
+                    && self.tables.read_branch_seconds()?.contains(&second)),
+            lost_until_unix_ms,
+        })
+    }
+}
