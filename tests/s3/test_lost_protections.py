@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import shutil
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -24,7 +25,7 @@ from test_erasure import (
     salvage_contents,
 )
 from test_mixed_releases import install_binary
-from test_status_after_restore import restore_catalog
+from test_status_after_restore import restore_catalog, start_restored_catalog
 
 SHORT_LEASE = ("--set", "catalog.replication.lease_duration=6s")
 BUCKET = "scans"
@@ -116,6 +117,53 @@ def test_rollback_of_an_acknowledged_protection_stops_the_catalog(
             wait_until(lambda: has_problem(cluster, "in a rollback of its disks"), "the refusal", timeout_s=60)
 
 
+def test_retried_creation_of_a_locked_bucket_needs_a_settled_head() -> None:
+    with start_cluster("--gateways", 1) as cluster:
+        s3 = cluster.create_client(retries={"total_max_attempts": 1})
+        s3.create_bucket(Bucket="earlier", ObjectLockEnabledForBucket=True)
+        for node in cluster.list_processes(role="node"):
+            cluster.stop_process(node)
+        for _ in range(2):
+            with expect_error("InternalError", "ServiceUnavailable"):
+                s3.create_bucket(Bucket=BUCKET, ObjectLockEnabledForBucket=True)
+
+
+def restore_without_nodes(cluster: Cluster, backup_path: Path) -> None:
+    for node in cluster.list_processes(role="node"):
+        cluster.stop_process(node)
+    start_restored_catalog(cluster, backup_path)
+    wait_until(lambda: has_problem(cluster, "after its restore or restart"), "the missing lease", timeout_s=60)
+
+
+def test_outdated_catalog_does_not_call_a_hospital_empty() -> None:
+    with start_cluster("--gateways", 1, *SHORT_LEASE) as cluster:
+        s3, backup_path = cluster.create_client(), cluster.directory / "backup"
+        s3.create_bucket(Bucket=BUCKET)
+        cluster.run_admin_command("catalog", "backup", "--output", backup_path)
+        s3.put_object(Bucket=BUCKET, Key="scan")
+        restore_without_nodes(cluster, backup_path)
+        command = [BINARY, "revoke", "hospital", "hospital0", "--config", cluster.description["admin_config"]]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+        assert result.returncode == 1 and "may lack objects" in result.stderr, result.stderr
+
+
+def test_unfenced_restore_protects_older_versions() -> None:
+    with start_cluster("--gateways", 1, *SHORT_LEASE) as cluster:
+        s3, backup_path = cluster.create_client(), cluster.directory / "backup"
+        s3.create_bucket(Bucket=BUCKET, ObjectLockEnabledForBucket=True)
+        version_id = put_version(s3, BUCKET, "held")
+        cluster.run_admin_command("catalog", "backup", "--output", backup_path)
+        set_legal_hold(s3)
+        restore_without_nodes(cluster, backup_path)
+        cluster.run_admin_command("catalog", "accept-loss", "--unfenced")
+        wait_until(lambda: has_problem(cluster, "confirm-locks"), "the report of the lost locks", timeout_s=60)
+        for node in cluster.list_processes(role="node"):
+            cluster.spawn_process(node)
+        wait_until(lambda: cluster.get_status()["writable"], "the catalog's lease", timeout_s=60)
+        with expect_error("AccessDenied"):
+            s3.delete_object(Bucket=BUCKET, Key="held", VersionId=version_id)
+
+
 def test_receipt_does_not_wait_for_the_age_of_a_lease_from_before_a_rollback() -> None:
     with start_cluster("--gateways", 1) as cluster:
         s3, nodes = cluster.create_client(), cluster.list_processes(role="node")
@@ -177,18 +225,25 @@ def test_parts_of_a_lost_locked_completion_are_not_erased() -> None:
         assert salvage_contents(cluster)[0] == {b"held"}
 
 
-def test_plain_successor_of_a_locked_bucket_does_not_expose_its_lost_writes() -> None:
+@pytest.mark.parametrize("backup_has_bucket", [True, False])
+def test_plain_successor_of_a_locked_bucket_does_not_expose_its_lost_writes(backup_has_bucket: bool) -> None:
     with start_cluster("--gateways", 1, *SHORT_LEASE) as cluster:
         s3, backup_path = cluster.create_client(), cluster.directory / "backup"
-        s3.create_bucket(Bucket=BUCKET, ObjectLockEnabledForBucket=True)
+        if backup_has_bucket:
+            s3.create_bucket(Bucket=BUCKET, ObjectLockEnabledForBucket=True)
         cluster.run_admin_command("catalog", "backup", "--output", backup_path)
+        if not backup_has_bucket:
+            s3.create_bucket(Bucket=BUCKET, ObjectLockEnabledForBucket=True)
         put_version(s3, BUCKET, "held", b"held", ObjectLockLegalHoldStatus="ON")
         # A settled request, so that the nodes have a head that the backup lacks.
         put_rules(s3, BUCKET, AFTER_ONE_DAY)
         cluster.wait_for_full_redundancy()
         restore_catalog(cluster, backup_path)
 
-        s3.delete_bucket(Bucket=BUCKET)
+        if backup_has_bucket:
+            s3.delete_bucket(Bucket=BUCKET)
+        else:
+            cluster.run_gateway_command("object", "confirm-locks")
         s3.create_bucket(Bucket=BUCKET)
         receipt = collect_receipt(cluster, FAILED, f"s3://{BUCKET}/held", "--immediate", *WAIT)
         assert list_outstanding_types(receipt) == {"unknown_lock"} and not receipt.get("immediate_request")

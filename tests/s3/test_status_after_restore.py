@@ -26,7 +26,7 @@ def count_deleted_projections(cluster):
     return sum(float(line.split()[-1]) for line in lines if line.startswith("coravel_node_deleted_projections"))
 
 
-def restore_catalog(cluster, backup_path):
+def start_restored_catalog(cluster, backup_path):
     replicas = cluster.list_processes(role="catalog")
     for replica in replicas:
         cluster.stop_process(replica)
@@ -34,6 +34,11 @@ def restore_catalog(cluster, backup_path):
     run_command(BINARY, "catalog", "restore", "--from", backup_path, "--config", replicas[0]["config_file"])
     for replica in replicas:
         cluster.spawn_process(replica)
+
+
+def restore_catalog(cluster, backup_path):
+    start_restored_catalog(cluster, backup_path)
+    replicas = cluster.list_processes(role="catalog")
 
     def find_advice():
         problems = cluster.get_status()["problems"]

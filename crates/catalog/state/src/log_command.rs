@@ -195,6 +195,9 @@ pub enum InternalCommand {
     /// From `LOCK_DIGEST_LEVEL`. Those of a lost head. Each hospital whose digest differs has lost locks.
     #[n(450)]
     AdoptLockDigests(#[n(0)] Box<LockDigests>),
+    /// From `LOCK_DIGEST_LEVEL`. The last head is unknown, so every hospital may have lost locks.
+    #[n(451)]
+    AssumeLostLocks,
     /// From `FeatureLevel::GUARDED_ERASURE`. The gateway has made a complete report, so the catalog has
     /// its acknowledged mutations or its `RecordRollback`. Ignored after another election.
     #[n(460)]

@@ -5,6 +5,7 @@
 
 use crate::error::StateResult;
 use crate::keys::Key;
+use crate::records::BucketNumber;
 use crate::tables::{META, Table, Tables};
 use coravel_protocol::lock_digests::LockDigests;
 use coravel_types::{CommitIndex, HospitalId};
@@ -29,12 +30,28 @@ pub(crate) struct LockHistory {
     /// same name says nothing about the locks of their lost writes.
     #[n(3)]
     pub deleted_buckets: Option<BTreeSet<(HospitalId, String)>>,
+    /// By the index of a digest, the commit that recorded its first loss of a bucket's Object Lock. Any
+    /// later bucket may have the name of one that was lost whole.
+    #[n(4)]
+    pub bucket_losses: Option<BTreeMap<usize, CommitIndex>>,
 }
 
 impl LockHistory {
-    pub fn has_deleted_bucket(&self, hospital: HospitalId, bucket: &str) -> bool {
-        (self.deleted_buckets.as_ref())
-            .is_some_and(|buckets| buckets.contains(&(hospital, bucket.to_owned())))
+    /// Returns whether an earlier bucket of this name may have had Object Lock and lost writes.
+    /// `number` is that of the current one.
+    pub fn may_have_locked_predecessor(
+        &self,
+        hospital: HospitalId,
+        bucket: &str,
+        number: Option<BucketNumber>,
+    ) -> bool {
+        let lost_at = (self.bucket_losses.as_ref())
+            .and_then(|losses| losses.get(&LockDigests::get_index(hospital)));
+        lost_at
+            .zip(number)
+            .is_some_and(|(lost_at, number)| lost_at.0 < number.0)
+            || (self.deleted_buckets.as_ref())
+                .is_some_and(|buckets| buckets.contains(&(hospital, bucket.to_owned())))
     }
 
     /// Returns the commit that recorded a loss which `hospital` has not confirmed.

@@ -129,7 +129,7 @@ pub struct RemovalPage {
     pub next_cursor: Option<ByteVec>,
     #[n(2)]
     pub name_keys: Vec<SealedNameKey>,
-    /// `Some(true)` if a deleted bucket of this name had Object Lock, and may have lost writes.
+    /// `Some(true)` if an earlier bucket of this name may have had Object Lock and lost writes.
     #[n(3)]
     pub had_object_lock: Option<bool>,
 }

@@ -161,6 +161,12 @@ async fn start_unfenced_epoch(
     previous: &EpochRecord,
 ) -> Result<(), CatalogFailure> {
     let state = replica.state.get_head_state();
+    // Without a fence, the nodes that have not reported may have a head with any lock.
+    if previous.incarnation != state.position.incarnation && state.lock_digests.is_some() {
+        let commands = vec![InternalCommand::AssumeLostLocks];
+        let outcome = run_internal_commands(replica, leadership.clock, commands).await?;
+        outcome.map_err(|refusal| build_unavailable(refusal.to_string()))?;
+    }
     let record = EpochRecord {
         revision: previous.revision + 1,
         epoch: LeaseEpoch {

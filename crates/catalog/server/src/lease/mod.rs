@@ -20,5 +20,5 @@ pub use deadline::LeaseDeadline;
 pub use holder::{build_transfer, follow_lease, is_lease_enforced, may_serve, wait_for_lease};
 pub use leader::{LeaderLease, get_lease_status, maintain_lease, wait_until_settled};
 pub use lost_heads::accept_lost_head;
-pub use restore_gate::wait_for_open_gate;
+pub use restore_gate::{is_gate_closed, wait_for_open_gate};
 pub use streams::serve_head_stream;

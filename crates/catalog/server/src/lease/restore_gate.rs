@@ -15,7 +15,7 @@ pub(super) const CLOSED_GATE_PROBLEM: &str = "the restored catalog refuses gatew
 
 /// A catalog with an epoch record has fenced the nodes, or needs a lease. One without groups has no
 /// nodes to ask, so `coravel catalog restore` refuses its backup.
-pub(super) fn is_gate_closed(replica: &Replica) -> bool {
+pub fn is_gate_closed(replica: &Replica) -> bool {
     let state = &replica.state;
     state.is_restored()
         && state.get_epoch_record().is_none()

@@ -58,7 +58,12 @@ pub async fn run_command(
                     .map_err(|error| replica.stop_with_error(error.into()))?;
                 let outcome =
                     commit_in_ticket_order(replica, &leadership, gateway, mutation, order).await?;
-                if needs_settlement && outcome.is_ok() && is_lease_enforced(replica) {
+                // A retry's refusal tells the client that its first attempt has taken effect.
+                let is_in_effect = matches!(
+                    outcome,
+                    Ok(()) | Err(Refusal::BucketExists | Refusal::NoSuchBucket)
+                );
+                if needs_settlement && is_in_effect && is_lease_enforced(replica) {
                     let settlement = Box::pin(wait_until_settled(replica, &leadership, true)).await;
                     settlement.map_err(|failure| CatalogFailure::OutcomeUnknown {
                         reason: failure.to_string(),

@@ -8,6 +8,7 @@ use super::party_status::compute_party_pause;
 use super::registrations::register_node;
 use crate::error::build_unavailable;
 use crate::integrity::confirm_rows;
+use crate::lease::{is_gate_closed, may_serve};
 use crate::replica::Replica;
 use coravel_catalog_controller::{
     ClusterHealth, PlanOutcome, plan_adoption, plan_command, plan_host_replacement,
@@ -35,6 +36,9 @@ pub async fn run_planned_command(
     if let (Command::RegisterNode(_), Identity::Node(node)) = (&command, identity) {
         return register_node(replica, &leadership, node.operator, caller, command).await;
     }
+    if let Err(refusal) = check_hospital_revocation(replica, &command) {
+        return Ok(Err(refusal));
+    }
     let _operator_guard = leadership.map_locks.lock_operator(identity).await;
     let scope = select_health_scope(&command);
     let action = describe_action(&replica.state.get_map(), identity, &command);
@@ -42,6 +46,22 @@ pub async fn run_planned_command(
     let plan =
         move |state: &StateMachine, health: &_| plan_command(state, identity, &command, health);
     change_map(replica, &leadership, scope, event, plan).await
+}
+
+/// A revocation is checked without a lease too, but only a lease shows that no object is missing.
+fn check_hospital_revocation(replica: &Replica, command: &Command) -> CommandOutcome {
+    let Command::Administer(AdminCommand::CheckRevocation { revocations, .. }) = command else {
+        return Ok(());
+    };
+    let is_hospital = |revocation: &Revocation| matches!(revocation, Revocation::Hospital(_));
+    if revocations.iter().any(is_hospital) && (!may_serve(replica) || is_gate_closed(replica)) {
+        let reason = "the catalog has no lease from the nodes, so it may lack objects of that \
+            hospital; `coravel status` has the cause";
+        return Err(Refusal::InvalidRequest {
+            reason: reason.into(),
+        });
+    }
+    Ok(())
 }
 
 /// Takes the map's lock too, so that each check sees the hosts that earlier ones have let stop.

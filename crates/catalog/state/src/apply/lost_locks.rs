@@ -6,7 +6,9 @@ use crate::keys::Key;
 use crate::lost_locks::{LOCK_HISTORY_ROW, LockHistory};
 use crate::records::{BucketRecord, LeaseNumber};
 use crate::tables::{BUCKETS, LEASES};
-use coravel_protocol::lock_digests::{LOCK_DIGEST_LEVEL, LockDigests};
+use coravel_protocol::command::Operation;
+use coravel_protocol::lock_digests::{LOCK_DIGEST_LEVEL, LockDigests, LockScope};
+use coravel_protocol::versions::VersionOperation;
 use coravel_types::tagged::encode_value;
 use coravel_types::{CommitIndex, HospitalId};
 use std::sync::Arc;
@@ -19,16 +21,30 @@ impl ApplyTransaction {
         self.tables.insert(table, &Key::from_integer(key), history)
     }
 
-    /// Records that the current command may have added a lock. Indexes repeat after a loss, so the
-    /// digest covers the branch too.
-    pub(super) fn advance_lock_digest(&mut self, hospital: HospitalId) -> StateResult<()> {
+    /// Call it for every operation that has succeeded.
+    pub(super) fn record_added_lock(
+        &mut self,
+        hospital: HospitalId,
+        operation: &Operation,
+    ) -> StateResult<()> {
+        match operation {
+            _ if !operation.may_add_lock() => Ok(()),
+            Operation::Versions(VersionOperation::ChangeVersion { .. }) => {
+                self.advance_lock_digest(hospital, LockScope::Version)
+            }
+            _ => self.advance_lock_digest(hospital, LockScope::Bucket),
+        }
+    }
+
+    /// Indexes repeat after a loss, so the digest covers the branch too.
+    fn advance_lock_digest(&mut self, hospital: HospitalId, scope: LockScope) -> StateResult<()> {
         if !self.get_rules().records_lock_digests {
             return Ok(());
         }
         let position = (self.state.header.get_position(), self.state.branch);
         let hash = blake3::hash(&encode_value(&position));
         let digest = u32::from_be_bytes(std::array::from_fn(|index| hash.as_bytes()[index]));
-        self.edit_lock_history(|history| history.digests.set_digest(hospital, digest))
+        self.edit_lock_history(|history| history.digests.set_digest(hospital, scope, digest))
     }
 
     /// Call it when the feature level starts to record digests. An older backup may lack any lock
@@ -40,20 +56,25 @@ impl ApplyTransaction {
         for (key, bucket) in self.tables.list_all_rows(BUCKETS)? {
             if bucket.require_object_lock().is_ok() {
                 let hospital = BUCKETS.decode_key(&key, |key| key.read_integer())?;
-                self.advance_lock_digest(HospitalId(hospital))?;
+                self.advance_lock_digest(HospitalId(hospital), LockScope::Bucket)?;
             }
         }
         Ok(())
     }
 
     /// Takes over `digests`, so that a second restore of the same backup detects the loss again.
-    pub(super) fn adopt_lock_digests(&mut self, digests: LockDigests) -> RequestResult<()> {
+    pub(super) fn adopt_lock_digests(&mut self, digests: Option<LockDigests>) -> RequestResult<()> {
         self.require_feature_level(LOCK_DIGEST_LEVEL)?;
         let lost_at = self.get_index();
         Ok(self.edit_lock_history(|history| {
-            let indexes = history.digests.list_differences(digests);
-            history.losses.extend(indexes.map(|index| (index, lost_at)));
-            history.digests = digests;
+            for (index, scope) in history.digests.list_differences(digests) {
+                history.losses.insert(index, lost_at);
+                if scope == LockScope::Bucket {
+                    let losses = history.bucket_losses.get_or_insert_default();
+                    losses.entry(index).or_insert(lost_at);
+                }
+            }
+            history.digests = digests.unwrap_or(history.digests);
         })?)
     }
 

@@ -235,9 +235,7 @@ impl ApplyTransaction {
                 .unwrap_or(self.unix_ms),
         };
         let outcome = self.apply_checked_operation(&request, mutation)?;
-        if mutation.operation.may_add_lock() {
-            self.advance_lock_digest(gateway.hospital)?;
-        }
+        self.record_added_lock(gateway.hospital, &mutation.operation)?;
         if request.get_ticket_time().is_none() {
             return Ok(MutationRecord::default());
         }
@@ -384,7 +382,8 @@ impl ApplyTransaction {
                 self.continue_erasures(*through_unix_ms)
             }
             InternalCommand::ChangeMap(change) => self.change_map(change),
-            InternalCommand::AdoptLockDigests(digests) => self.adopt_lock_digests(**digests),
+            InternalCommand::AdoptLockDigests(digests) => self.adopt_lock_digests(Some(**digests)),
+            InternalCommand::AssumeLostLocks => self.adopt_lock_digests(None),
             InternalCommand::AdoptMap(change) => self.adopt_map(change),
             InternalCommand::RecordEvents(events) => self.record_events(events),
             InternalCommand::ApplyWithEvent { command, event } => {

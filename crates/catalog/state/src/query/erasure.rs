@@ -30,8 +30,15 @@ impl View {
         let cursor = cursor.unwrap_or_default();
         let (mut page, mut segment_count) = (RemovalPage::default(), 0);
         let history = &self.state.lock_history;
+        let bucket = self
+            .tables
+            .get(BUCKETS, &Key::for_bucket(hospital, &query.bucket))?;
         page.had_object_lock = history
-            .has_deleted_bucket(hospital, &query.bucket)
+            .may_have_locked_predecessor(
+                hospital,
+                &query.bucket,
+                bucket.map(|record| record.number),
+            )
             .then_some(true);
         let mut cache = LeaseCache::default();
         for (bucket_key, mut name_key) in self.list_bucket_prefixes(hospital, &query.bucket)? {

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use coravel_catalog_state::InternalCommand;
 use coravel_protocol::command::*;
 use coravel_protocol::lifecycle::build_rules_setting_name;
-use coravel_protocol::lock_digests::{LOCK_DIGEST_LEVEL, LockDigests};
-use coravel_protocol::query::Verdict;
+use coravel_protocol::lock_digests::{LOCK_DIGEST_LEVEL, LockDigests, LockScope};
+use coravel_protocol::query::{ListRemovals, Verdict};
 use coravel_protocol::versions::*;
 use coravel_types::*;
 
@@ -121,7 +121,7 @@ fn lost_lock_of_another_hospital_needs_no_confirmation() {
         catalog.harness.export_snapshot(),
         catalog.get_lock_digests(),
     );
-    digests.set_digest(HospitalId(GATEWAY.hospital.0 + 1), 7);
+    digests.set_digest(HospitalId(GATEWAY.hospital.0 + 1), LockScope::Bucket, 7);
     catalog.accept_lost_head(&backup, 99, digests);
     assert_eq!(catalog.get_coverage().locks_lost_at, None);
 }
@@ -141,6 +141,42 @@ fn loss_counts_for_a_hospital_without_a_bucket_in_the_backup() {
         catalog.add_chunk(ErasureId([1; 16]), 0, &lost),
         "confirm-locks",
     );
+}
+
+#[test]
+fn bucket_that_follows_a_lost_object_lock_may_have_a_locked_predecessor() {
+    for is_bucket_lock_lost in [true, false] {
+        let mut catalog = VersionHarness::with_lock_digests();
+        let early_backup = catalog.harness.export_snapshot();
+        catalog.enable_object_lock();
+        catalog.put_version("a");
+        let late_backup = catalog.harness.export_snapshot();
+        catalog.change_version("a", None, HOLD).unwrap();
+        let backup = if is_bucket_lock_lost {
+            early_backup
+        } else {
+            late_backup
+        };
+        catalog.lose_commits_after(&backup, 99);
+        catalog.confirm_locks(catalog.get_coverage().locks_lost_at.unwrap());
+        let creation = Operation::CreateBucket {
+            bucket: "later".into(),
+            created_unix_ms: 0,
+        };
+        catalog.apply_operation(creation).unwrap();
+        let answers = [BUCKET, "later"].map(|bucket| {
+            let query = ListRemovals {
+                bucket: bucket.into(),
+                cursor: None,
+            };
+            catalog
+                .harness
+                .run_query(CALLER, query)
+                .unwrap()
+                .had_object_lock
+        });
+        assert_eq!(answers, [None, is_bucket_lock_lost.then_some(true)]);
+    }
 }
 
 #[test]
