@@ -49,6 +49,8 @@ struct ExecutorSet {
     classes: [Executor; 3],
     /// Started by its first use. `None` if that failed.
     serial: OnceLock<Option<Executor>>,
+    /// Like `serial`.
+    isolated: OnceLock<Option<Executor>>,
 }
 
 #[derive(Debug)]
@@ -70,8 +72,12 @@ impl Executors {
     }
 
     fn from_classes(classes: [Executor; 3]) -> Self {
-        let serial = OnceLock::new();
-        Self(Arc::new(ExecutorSet { classes, serial }))
+        let (serial, isolated) = Default::default();
+        Self(Arc::new(ExecutorSet {
+            classes,
+            serial,
+            isolated,
+        }))
     }
 
     /// Runs every class on the caller's runtime. Panics outside a runtime.
@@ -124,14 +130,28 @@ impl Executors {
     /// idle thread at most events, which costs more than a short task
     /// (journal/where-an-upload-spends-its-time.md). Call it from a thread of the read class.
     pub fn get_serial_handle(&self) -> &Handle {
+        self.get_additional_handle(&self.0.serial, 1)
+    }
+
+    /// Returns a second runtime of the read class. However many of its tasks are runnable, a task
+    /// of the first waits only for the kernel. Call it from a thread of the read class.
+    pub fn get_isolated_handle(&self) -> &Handle {
+        self.get_additional_handle(&self.0.isolated, self.get_thread_count(CpuClass::Read))
+    }
+
+    fn get_additional_handle<'a>(
+        &'a self,
+        executor: &'a OnceLock<Option<Executor>>,
+        thread_count: usize,
+    ) -> &'a Handle {
         let start_executor = || {
-            Executor::start(CpuClass::Read, 1)
-                .inspect_err(|error| tracing::warn!(%error, "cannot start the serial thread"))
+            Executor::start(CpuClass::Read, thread_count)
+                .inspect_err(|error| tracing::warn!(%error, thread_count, "cannot start threads"))
                 .ok()
         };
         let executor = self
             .has_own_threads()
-            .then(|| self.0.serial.get_or_init(start_executor));
+            .then(|| executor.get_or_init(start_executor));
         match executor {
             Some(Some(executor)) => &executor.handle,
             _ => self.get_handle(CpuClass::Read),

@@ -4,13 +4,16 @@
 //! to store a vote than the timeout, it would start election after election.
 
 use super::membership::list_replicas;
+use crate::internal::{HostProbe, PeerRequest};
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::restart::Epoch;
 use coravel_catalog_raft::types::{LeaderId, Vote};
 use coravel_types::CatalogHostId;
+use futures::future::join_all;
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::watch::WatchReceiver;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -103,38 +106,59 @@ async fn start_pre_vote(replica: &Replica, vote: &Vote) {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum StallAction {
+    Wait,
+    /// Half of the stall has passed. A voter that is ahead now applies at least twice as fast.
+    ListFasterHosts,
+    HandOver,
+}
+
 #[derive(Default)]
 struct StallDetector {
     stalled_check_count: u32,
+    /// The result of the last `StallAction::ListFasterHosts`.
+    faster_hosts: BTreeSet<CatalogHostId>,
     /// Recent handovers, and the time of the last.
     handovers: Option<(u32, Instant)>,
 }
 
 impl StallDetector {
-    /// Returns whether to hand over now.
-    fn record_check(&mut self, is_stalled: bool, now: Instant) -> bool {
+    fn record_check(&mut self, is_stalled: bool, now: Instant) -> StallAction {
         self.stalled_check_count = if is_stalled {
             self.stalled_check_count + 1
         } else {
             0
         };
-        let recent = self
-            .handovers
-            .filter(|(_, time)| now - *time < HANDOVER_BACKOFF_RESET_INTERVAL);
-        let ordinal = recent.map_or(1, |(count, _)| count + 1);
+        let ordinal = self.count_recent_handovers(now) + 1;
         let exponent = ordinal
             .saturating_sub(PROMPT_HANDOVER_COUNT)
             .min(MAX_HANDOVER_BACKOFF_EXPONENT);
-        let is_due = self.stalled_check_count >= MAX_STALLED_CHECK_COUNT << exponent;
-        if is_due {
-            (self.stalled_check_count, self.handovers) = (0, Some((ordinal, now)));
+        let max_count = MAX_STALLED_CHECK_COUNT << exponent;
+        if self.stalled_check_count == max_count / 2 {
+            return StallAction::ListFasterHosts;
         }
-        is_due
+        if self.stalled_check_count < max_count {
+            return StallAction::Wait;
+        }
+        self.stalled_check_count = 0;
+        if self.faster_hosts.is_empty() {
+            return StallAction::Wait;
+        }
+        self.handovers = Some((ordinal, now));
+        StallAction::HandOver
+    }
+
+    fn count_recent_handovers(&self, now: Instant) -> u32 {
+        self.handovers
+            .filter(|(_, time)| now - *time < HANDOVER_BACKOFF_RESET_INTERVAL)
+            .map_or(0, |(count, _)| count)
     }
 }
 
 /// Hands leadership over when committed entries wait for the state machine, as they do behind a
 /// checkpoint on a slow disk. Heartbeats need no disk, so no follower would start an election.
+/// The successor must have applied more, because a load or a fault that all share would stall it too.
 pub async fn watch_apply_progress(replica: Arc<Replica>) -> Result<(), ReplicaError> {
     let election_timeout = replica.config.replication.election_timeout;
     let (mut previous_index, mut detector) = (None, StallDetector::default());
@@ -146,14 +170,39 @@ pub async fn watch_apply_progress(replica: Arc<Replica>) -> Result<(), ReplicaEr
             && applied_index == previous_index
             && applied_index < committed.index();
         previous_index = applied_index;
-        if detector.record_check(is_stalled, Instant::now()) {
-            tracing::warn!(
-                applied_index,
-                "the state machine is stalled, probably by its disk; transferring leadership"
-            );
-            let _ = timeout(election_timeout, transfer_leadership(&replica)).await;
+        match detector.record_check(is_stalled, Instant::now()) {
+            StallAction::Wait => {}
+            StallAction::ListFasterHosts => {
+                detector.faster_hosts = list_faster_hosts(&replica).await;
+            }
+            StallAction::HandOver => {
+                tracing::warn!(
+                    applied_index,
+                    "the state machine is stalled, probably by its disk; transferring leadership"
+                );
+                let is_faster = |host| detector.faster_hosts.contains(&host);
+                let transfer = transfer_leadership_among(&replica, is_faster);
+                let _ = timeout(election_timeout, transfer).await;
+            }
         }
     }
+}
+
+/// Returns the voters that have applied an entry which this replica has not, when their replies arrive.
+async fn list_faster_hosts(replica: &Replica) -> BTreeSet<CatalogHostId> {
+    let fetch_applied_index = async |host| {
+        let promise = Epoch::default();
+        let probe = replica.poll_host::<HostProbe>(host, PeerRequest::Probe { promise });
+        Some((host, probe.await?.history?.last_index))
+    };
+    let mut hosts = replica.list_voter_hosts();
+    hosts.remove(&replica.id.host);
+    let replies = join_all(hosts.into_iter().map(fetch_applied_index)).await;
+    let own_index = replica.applied.borrow().index();
+    let replies = replies.into_iter().flatten();
+    replies
+        .filter_map(|(host, index)| (Some(index) > own_index).then_some(host))
+        .collect()
 }
 
 /// Hands leadership over once the cluster map lacks this host. It votes until its successor does, but
@@ -218,9 +267,27 @@ mod tests {
     #[test]
     fn second_stall_is_as_short_as_the_first_and_later_ones_back_off() {
         let (mut detector, start) = (StallDetector::default(), Instant::now());
-        let mut count_checks = |now| (1..).find(|_| detector.record_check(true, now)).unwrap();
+        detector.faster_hosts.insert(CatalogHostId(1));
+        let mut count_checks = |now| {
+            (1..)
+                .find(|_| detector.record_check(true, now) == StallAction::HandOver)
+                .unwrap()
+        };
         let counts = [start; 6].map(&mut count_checks);
         assert_eq!(counts, [20, 20, 40, 80, 160, 160]);
         assert_eq!(count_checks(start + HANDOVER_BACKOFF_RESET_INTERVAL), 20);
+    }
+
+    #[test]
+    fn stalled_leader_stays_until_another_voter_is_faster() {
+        let (mut detector, now) = (StallDetector::default(), Instant::now());
+        let list_actions = |detector: &mut StallDetector, check_count| {
+            let actions = (0..check_count).map(|_| detector.record_check(true, now));
+            Vec::from_iter(actions.filter(|&action| action != StallAction::Wait))
+        };
+        let actions = list_actions(&mut detector, 110);
+        assert_eq!(actions, [StallAction::ListFasterHosts; 6]);
+        detector.faster_hosts.insert(CatalogHostId(1));
+        assert_eq!(list_actions(&mut detector, 10), [StallAction::HandOver]);
     }
 }

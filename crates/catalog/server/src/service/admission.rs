@@ -19,7 +19,7 @@ const MAX_LIST_LENGTH: u64 = MAX_SEGMENTS_PER_OBJECT as u64;
 /// The memory of one decoded value beyond its encoding, such as an empty string in a list.
 const MEMORY_PER_ITEM: usize = 48;
 const MAX_REQUEST_MEMORY: usize = 512 << 20;
-/// Keeps the number of requests below the capacity of the proposal and read queues.
+/// Keeps the number of requests below the capacity of the read queue, and bounds the proposals.
 const MIN_MEMORY_PER_REQUEST: usize = 32 << 10;
 /// Below the proposal queue's memory, so that the replica's own commands always fit.
 const MAX_COMMAND_BYTES: usize = 120 << 20;

@@ -3,36 +3,43 @@
 use super::dates::PendingDate;
 use crate::error::build_unavailable;
 use crate::integrity::confirm_outcomes;
+use crate::proposal_scheduler::{
+    ProposalCost, ProposalScheduler, QueueId, count_command_rows, count_operation_rows,
+};
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::types::{CommandBatch, TypeConfig};
 use coravel_catalog_state::LogCommand;
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
-use coravel_protocol::command::MAX_COMMAND_BYTES;
+use coravel_protocol::command::{MAX_COMMAND_BYTES, Mutation};
+use coravel_types::{HospitalId, tagged::encode_value};
 use futures::TryFutureExt;
 use openraft::alias::OneshotReceiverOf;
 use openraft::errors::ClientWriteError;
 use openraft::impls::ProgressResponder;
 use openraft::raft::ClientWriteResult;
+use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
-const MAX_QUEUED_COUNT: usize = 16_384;
 const MAX_PENDING_BYTES: u32 = 128 << 20;
-/// An entry takes no more commands once it has this size.
-const BATCH_SIZE_BYTES: usize = 512 << 10;
 /// While this many entries are uncommitted, commands accumulate for the next one.
 const MAX_PENDING_ENTRY_COUNT: usize = 2;
+/// The quorum's latency for each pending entry is added, because slow disks store them in turn.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 type ProposalResult = Result<Vec<CommandOutcome>, CatalogFailure>;
 type Completion = OneshotReceiverOf<TypeConfig, ClientWriteResult<TypeConfig>>;
 
-pub struct Proposal {
-    batch: CommandBatch,
+/// Runs when the commands join an entry, so that their dates ascend in the log. The date is held
+/// until the entry has been applied or discarded.
+type Encoder =
+    Box<dyn FnOnce(&Replica) -> Result<(CommandBatch, Option<PendingDate>), CatalogFailure> + Send>;
+
+struct Proposal {
     command_count: usize,
     reply: oneshot::Sender<ProposalResult>,
     date: Option<PendingDate>,
@@ -40,53 +47,91 @@ pub struct Proposal {
 }
 
 pub struct ProposalQueue {
-    sender: mpsc::Sender<Proposal>,
+    scheduler: Mutex<ProposalScheduler<(Proposal, Encoder)>>,
+    arrival: Notify,
     memory: Arc<Semaphore>,
 }
 
+impl Default for ProposalQueue {
+    fn default() -> Self {
+        Self {
+            scheduler: Mutex::default(),
+            arrival: Notify::new(),
+            memory: Arc::new(Semaphore::new(MAX_PENDING_BYTES as usize)),
+        }
+    }
+}
+
 impl ProposalQueue {
-    pub fn new() -> (Self, mpsc::Receiver<Proposal>) {
-        let (sender, receiver) = mpsc::channel(MAX_QUEUED_COUNT);
-        let memory = Arc::new(Semaphore::new(MAX_PENDING_BYTES as usize));
-        (Self { sender, memory }, receiver)
-    }
-
-    /// Commits `commands` in one entry, and returns their outcomes.
+    /// Commits `commands`, which have one caller, in one entry, and returns their outcomes.
     pub async fn propose_commands(&self, commands: &[LogCommand]) -> ProposalResult {
-        self.enqueue_commands(commands, None)?.await
+        let batch = CommandBatch::encode_commands(commands);
+        let queue = commands
+            .first()
+            .map_or(QueueId::TRUST, QueueId::for_command);
+        let cost = ProposalCost {
+            row_count: commands.iter().map(count_command_rows).sum(),
+            size_bytes: batch.0.len(),
+        };
+        let encoder = Box::new(|_: &Replica| Ok((batch, None)));
+        self.enqueue_proposal(queue, cost, commands.len(), encoder)?
+            .await
     }
 
-    /// Like `propose_commands`. The log has the commands of all calls in the order of the calls.
-    /// `date` is held until the entry has been applied or discarded.
-    pub fn enqueue_commands(
+    /// Like `propose_commands`. The log has a hospital's mutations in the order of the calls.
+    /// `date_mutation` runs when the mutation's entry is formed. If it fails, nothing is logged.
+    pub fn enqueue_mutation<F>(
         &self,
-        commands: &[LogCommand],
-        date: Option<PendingDate>,
+        hospital: HospitalId,
+        mutation: Box<Mutation>,
+        date_mutation: F,
+    ) -> Result<impl Future<Output = ProposalResult> + use<F>, CatalogFailure>
+    where
+        F: FnOnce(&Replica, Box<Mutation>) -> Result<(LogCommand, PendingDate), CatalogFailure>
+            + Send
+            + 'static,
+    {
+        let cost = ProposalCost {
+            row_count: count_operation_rows(&mutation.operation),
+            size_bytes: encode_value(&mutation).len(),
+        };
+        let encoder = Box::new(|replica: &Replica| {
+            let (command, date) = date_mutation(replica, mutation)?;
+            Ok((CommandBatch::encode_commands(&[command]), Some(date)))
+        });
+        self.enqueue_proposal(QueueId::Mutations(hospital), cost, 1, encoder)
+    }
+
+    fn enqueue_proposal(
+        &self,
+        queue: QueueId,
+        cost: ProposalCost,
+        command_count: usize,
+        encoder: Encoder,
     ) -> Result<impl Future<Output = ProposalResult> + use<>, CatalogFailure> {
-        let batch = CommandBatch::encode_commands(commands);
-        let size_bytes = batch.0.len();
+        let size_bytes = cost.size_bytes;
         let (reply, receiver) = oneshot::channel();
         if size_bytes > MAX_COMMAND_BYTES {
             let reason =
                 format!("the command has {size_bytes} bytes, expected at most {MAX_COMMAND_BYTES}");
             let refusal = coravel_protocol::command::Refusal::InvalidRequest { reason };
-            drop(reply.send(Ok(vec![Err(refusal); commands.len()])));
+            drop(reply.send(Ok(vec![Err(refusal); command_count])));
         } else {
             let memory = self
                 .memory
                 .clone()
                 .try_acquire_many_owned(size_bytes as u32);
             let proposal = Proposal {
-                batch,
-                command_count: commands.len(),
+                command_count,
                 reply,
-                date,
+                date: None,
                 _memory: memory
                     .map_err(|_| build_unavailable("too many bytes of commands are pending"))?,
             };
-            self.sender
-                .try_send(proposal)
-                .map_err(|_| build_unavailable("too many commands are pending"))?;
+            self.scheduler
+                .lock()
+                .push_proposal(queue, cost, (proposal, encoder));
+            self.arrival.notify_one();
         }
         Ok(receiver.unwrap_or_else(|_| Err(build_unknown_outcome("the replica is stopping"))))
     }
@@ -102,28 +147,22 @@ fn build_unknown_outcome(reason: impl ToString) -> CatalogFailure {
     }
 }
 
-pub async fn run_proposer(
-    replica: Arc<Replica>,
-    mut queue: mpsc::Receiver<Proposal>,
-) -> Result<(), ReplicaError> {
-    let mut commits = JoinSet::new();
-    while let Some(first) = queue.recv().await {
+pub async fn run_proposer(replica: Arc<Replica>) -> Result<(), ReplicaError> {
+    let (queue, mut commits) = (&replica.proposals, JoinSet::new());
+    loop {
+        while queue.scheduler.lock().is_empty() {
+            queue.arrival.notified().await;
+        }
         while commits.try_join_next().is_some() {}
         if commits.len() >= MAX_PENDING_ENTRY_COUNT {
             commits.join_next().await;
         }
-        let mut size_bytes = first.batch.0.len();
-        let mut proposals = vec![first];
-        while size_bytes < BATCH_SIZE_BYTES
-            && let Ok(proposal) = queue.try_recv()
-        {
-            size_bytes += proposal.batch.0.len();
-            proposals.push(proposal);
-        }
-        proposals.retain(|proposal| !proposal.reply.is_closed());
+        let (batch, proposals) = encode_next_entry(&replica);
         if !proposals.is_empty() {
-            let deadline = Instant::now() + COMMIT_TIMEOUT;
-            let completion = append_entry(&replica, &proposals, deadline).await;
+            let disk_time =
+                replica.disk_space.get_quorum_latency() * MAX_PENDING_ENTRY_COUNT as u32;
+            let deadline = Instant::now() + COMMIT_TIMEOUT + disk_time;
+            let completion = append_entry(&replica, batch, deadline).await;
             commits.spawn(reply_after_commit(
                 replica.clone(),
                 proposals,
@@ -132,17 +171,27 @@ pub async fn run_proposer(
             ));
         }
     }
-    Ok(())
 }
 
-/// Hands the entry to Raft. Only `run_proposer` calls this, so entries keep the queue's order.
-async fn append_entry(replica: &Replica, proposals: &[Proposal], deadline: Instant) -> Completion {
-    let encodings: Vec<&[u8]> = proposals
-        .iter()
-        .map(|proposal| &proposal.batch.0[..])
-        .collect();
+fn encode_next_entry(replica: &Replica) -> (CommandBatch, Vec<Proposal>) {
+    let mut scheduled = replica.proposals.scheduler.lock().take_entry();
+    scheduled.retain(|(proposal, _)| !proposal.reply.is_closed());
+    let (mut bytes, mut proposals) = (Vec::new(), Vec::with_capacity(scheduled.len()));
+    for (proposal, encoder) in scheduled {
+        match encoder(replica) {
+            Ok((batch, date)) => {
+                bytes.extend_from_slice(&batch.0);
+                proposals.push(Proposal { date, ..proposal });
+            }
+            Err(failure) => drop(proposal.reply.send(Err(failure))),
+        }
+    }
+    (CommandBatch(bytes.into()), proposals)
+}
+
+/// Hands the entry to Raft. Only `run_proposer` calls this, so entries keep the scheduler's order.
+async fn append_entry(replica: &Replica, batch: CommandBatch, deadline: Instant) -> Completion {
     let (responder, completion) = ProgressResponder::complete_only();
-    let batch = CommandBatch(encodings.concat().into());
     // A failure drops `responder`, which ends `completion`.
     drop(
         timeout_at(
@@ -176,7 +225,7 @@ async fn reply_after_commit(
             let dates = Vec::from_iter(proposals.iter_mut().map(|proposal| proposal.date.take()));
             tokio::spawn(async move { drop((completion.await, dates)) });
             Err(build_unknown_outcome(format!(
-                "no commit within {COMMIT_TIMEOUT:?}"
+                "no commit within {COMMIT_TIMEOUT:?} beyond the disks' latency"
             )))
         }
     };

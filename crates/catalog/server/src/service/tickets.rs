@@ -1,6 +1,7 @@
 //! Issues tickets, and logs their mutations in ticket order (I11).
 
 use super::commit::check_key_form;
+use super::dates::PendingDate;
 use super::leadership::{Leadership, get_leadership};
 use crate::error::build_unavailable;
 use crate::replica::Replica;
@@ -10,6 +11,7 @@ use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{Command, Mutation, Refusal};
 use coravel_protocol::ticket::{Ticket, TicketGrant, TicketOrder, TicketScope};
 use coravel_types::{GatewayId, Identity};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// A new leader that lacks the wall clocks of a majority issues no ticket for this long. It then
@@ -56,9 +58,9 @@ pub fn issue_ticket(
 /// Dates and commits a valid `mutation`, after the mutations of the lower tickets that cover it.
 pub async fn commit_in_ticket_order(
     replica: &Replica,
-    leadership: &Leadership,
+    leadership: &Arc<Leadership>,
     gateway: GatewayId,
-    mut mutation: Box<Mutation>,
+    mutation: Box<Mutation>,
     order: TicketOrder,
 ) -> Result<CommandOutcome, CatalogFailure> {
     let (tickets, ticket) = (&leadership.tickets, order.ticket);
@@ -75,15 +77,12 @@ pub async fn commit_in_ticket_order(
     if let Err(refusal) = check_key_form(replica, gateway, &mutation)? {
         return Ok(Err(refusal));
     }
-    let date = replica.clocks.date_mutation();
-    mutation.proposed_unix_ms = Some(date.get_unix_ms());
-    let last_ticket_ms = tickets.queue.lock().get_last_time().to_unix_ms();
-    let command = LogCommand::Client {
-        caller: Identity::Gateway(gateway),
-        command: Command::Mutate(mutation),
-        unix_ms: leadership.clock.get_unix_ms().max(last_ticket_ms),
-    };
-    let commit = replica.proposals.enqueue_commands(&[command], Some(date))?;
+    let leadership = leadership.clone();
+    let commit = replica.proposals.enqueue_mutation(
+        gateway.hospital,
+        mutation,
+        move |replica, mutation| date_mutation(replica, &leadership, gateway, mutation),
+    )?;
     if !order.is_kept_on_refusal {
         tickets.release_ticket(gateway, ticket);
     }
@@ -92,4 +91,24 @@ pub async fn commit_in_ticket_order(
         tickets.release_ticket(gateway, ticket);
     }
     Ok(outcome)
+}
+
+fn date_mutation(
+    replica: &Replica,
+    leadership: &Leadership,
+    gateway: GatewayId,
+    mut mutation: Box<Mutation>,
+) -> Result<(LogCommand, PendingDate), CatalogFailure> {
+    if leadership.ended.is_cancelled() {
+        return Err(build_unavailable("the leader changed"));
+    }
+    let date = replica.clocks.date_mutation();
+    mutation.proposed_unix_ms = Some(date.get_unix_ms());
+    let last_ticket_ms = leadership.tickets.queue.lock().get_last_time().to_unix_ms();
+    let command = LogCommand::Client {
+        caller: Identity::Gateway(gateway),
+        command: Command::Mutate(mutation),
+        unix_ms: leadership.clock.get_unix_ms().max(last_ticket_ms),
+    };
+    Ok((command, date))
 }

@@ -1,13 +1,14 @@
 //! What one operator or hospital can take from a replica (I17).
 
-use crate::cluster::{Cluster, GATEWAY};
+use crate::cluster::{Cluster, GATEWAY, Writer};
 use coravel_protocol::catalog::{CatalogFailure, CatalogReply, CatalogRequest, QueryOutcome};
+use coravel_protocol::command::{Operation, Precondition};
 use coravel_protocol::query::{GetVerdicts, ListBuckets};
 use coravel_transport::{AbortReason, StreamOptions, TransportError};
 use coravel_types::{
     CatalogHostId, Identity, MAX_SEGMENTS_PER_OBJECT, NodeId, OperatorId, SegmentId,
 };
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 
 fn get_node(operator: u32) -> Identity {
     Identity::Node(NodeId {
@@ -79,4 +80,26 @@ async fn one_operator_cannot_take_every_watch_stream() {
         .call_host::<QueryOutcome>(&gateway, host, &query)
         .await;
     reply.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn each_large_deletion_has_its_own_log_entry() {
+    const REQUEST_COUNT: u64 = 16;
+    let cluster = Cluster::start().await;
+    let writer = Writer::open(cluster.create_client(GATEWAY)).await;
+    writer.create_bucket("scans").await.unwrap();
+    let get_log_index = async || writer.client.get_commit_history().await.unwrap().last_index;
+    let initial_index = get_log_index().await;
+    let delete_keys = |request_index| {
+        writer.run_operation(Operation::DeleteObjects {
+            bucket: "scans".into(),
+            keys: Vec::from_iter((0..1000).map(|index| format!("{request_index}/{index}"))),
+            precondition: Precondition::None,
+        })
+    };
+    try_join_all((0..REQUEST_COUNT).map(delete_keys))
+        .await
+        .unwrap();
+    let entry_count = get_log_index().await - initial_index;
+    assert!(entry_count >= REQUEST_COUNT, "entry_count={entry_count}");
 }

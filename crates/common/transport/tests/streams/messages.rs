@@ -5,7 +5,7 @@ use coravel_runtime::{Buffer, Executors, Priority};
 use coravel_transport::{
     AbortReason, Endpoint, MAX_MESSAGE_SIZE, Stream, StreamOptions, TransportError,
 };
-use coravel_types::WorkClass;
+use coravel_types::{CatalogHostId, Identity, WorkClass};
 use futures::FutureExt;
 use procfs::{FromRead, process::Stat};
 
@@ -247,6 +247,38 @@ async fn one_thread_of_the_read_class_serves_the_serial_uploads_of_all_peers() {
     assert_eq!((policy, worker_count), (Some(libc::SCHED_OTHER as u32), 1));
     assert_eq!(call_server(true).await.0, thread_id);
     assert_eq!(call_server(false).await.2, 2);
+}
+
+#[tokio::test]
+async fn replica_answers_its_peers_while_gateways_occupy_all_their_threads() {
+    let cluster = coravel_pki::TestCluster::new();
+    let [replica, peer] = [0, 1].map(|host| Identity::Catalog(CatalogHostId(host)));
+    let credentials = cluster.issue_credentials(replica);
+    let server = Endpoint::new(credentials, Executors::new(1, 1).unwrap()).unwrap();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    let report_caller = move |stream: Stream| {
+        let sender = sender.clone();
+        async move {
+            let (resumption, resumed) = std::sync::mpsc::channel::<()>();
+            sender.send((stream.get_peer(), resumption)).unwrap();
+            resumed.recv().unwrap_err();
+        }
+    };
+    let serving = async move { server.serve_streams(listener, report_caller).await };
+    let _task = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(serving));
+    // Each handler blocks its thread while its sender is here.
+    let mut streams = Vec::new();
+    for caller in [CLIENT, peer] {
+        let endpoint = create_endpoint(&cluster, caller);
+        let opening = endpoint.open_stream(replica, &address, StreamOptions::default());
+        let mut stream = opening.await.unwrap();
+        stream.send_message(&()).await.unwrap();
+        let (served_caller, resumption) = run_with_timeout(receiver.recv()).await.unwrap();
+        assert_eq!(served_caller, caller);
+        streams.push((endpoint, stream, resumption));
+    }
 }
 
 #[tokio::test]
