@@ -4,12 +4,13 @@ use coravel_catalog_state::StateMachine;
 use coravel_protocol::history::BranchId;
 use coravel_protocol::ticket::TicketTime;
 use coravel_runtime::read_wall_clock_ms;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// Covers an election. A longer outage does not count, so that it ends no grace period.
 const MAX_COUNTED_OUTAGE_MS: u64 = 30_000;
-/// The monotonic clocks of two hosts differ in speed by at most one part in this many.
-const DRIFT_DIVISOR: u64 = 1000;
+/// Two monotonic clocks differ in speed by at most one part in this many, if NTP slews each by 10%
+/// in opposite directions.
+const DRIFT_DIVISOR: u32 = 4;
 
 /// Continues from the last applied command on the monotonic clock. Only a new catalog starts at the
 /// wall clock, so neither a clock jump nor a leader with a wrong clock ends a grace period early.
@@ -51,15 +52,15 @@ impl CatalogClock {
     }
 }
 
-/// Follows the catalog's time on a replica between commands. It never leads the clock of the leader
-/// that logged them, because each command was observed after that leader had read its clock.
+/// Measures on a replica how long ago the leader logged the last command. A successor adds that to
+/// the command's time, so no difference between the speeds of their clocks accumulates.
 #[derive(Clone, Copy, Debug)]
 pub struct TimeEstimate {
     branch: Option<BranchId>,
     /// The time of the last command.
     last_unix_ms: u64,
-    /// The command of `branch` that was observed with the least delay, and when.
-    anchor: (u64, Instant),
+    /// The leader's clock had reached `last_unix_ms` by this instant.
+    logged_by: Instant,
 }
 
 impl TimeEstimate {
@@ -67,36 +68,37 @@ impl TimeEstimate {
         Self {
             branch: None,
             last_unix_ms: 0,
-            anchor: (0, now),
+            logged_by: now,
         }
     }
 
+    /// Only the next leader may commit a command, long after it was logged. Its distance from the
+    /// previous one then bounds that instant, because one clock dates all commands of a branch.
     pub fn observe_command(&mut self, branch: Option<BranchId>, unix_ms: u64, now: Instant) {
-        if branch != self.branch || self.extrapolate_anchor(now) < unix_ms {
-            self.anchor = (unix_ms, now);
-        }
+        let distance_ms = unix_ms.checked_sub(self.last_unix_ms);
+        self.logged_by = match distance_ms.filter(|_| branch == self.branch) {
+            None => now,
+            Some(0) => self.logged_by,
+            Some(distance_ms) => {
+                // Both times are rounded down.
+                let distance = Duration::from_millis(distance_ms + 1);
+                let elapsed = now.saturating_duration_since(self.logged_by);
+                self.logged_by + elapsed.min(distance + distance / DRIFT_DIVISOR)
+            }
+        };
         (self.branch, self.last_unix_ms) = (branch, unix_ms);
     }
 
     /// Returns the time since the last command, up to `MAX_COUNTED_OUTAGE_MS`.
     pub fn get_elapsed_ms(self, now: Instant) -> u64 {
-        let unix_ms = self.extrapolate_anchor(now);
-        unix_ms
-            .saturating_sub(self.last_unix_ms)
-            .min(MAX_COUNTED_OUTAGE_MS)
-    }
-
-    fn extrapolate_anchor(self, now: Instant) -> u64 {
-        let (unix_ms, observed_at) = self.anchor;
-        let elapsed_ms = now.saturating_duration_since(observed_at).as_millis() as u64;
-        unix_ms + elapsed_ms - elapsed_ms / DRIFT_DIVISOR
+        let elapsed = now.saturating_duration_since(self.logged_by);
+        (elapsed.as_millis() as u64).min(MAX_COUNTED_OUTAGE_MS)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::time::Duration;
 
     #[test]
     fn estimate_counts_an_election_but_neither_a_long_outage_nor_another_branch() {
@@ -106,12 +108,23 @@ mod tests {
         estimate.observe_command(branch, 10_000, at_ms(0));
         // Only the next leader commits this command, 2 s after it was logged.
         estimate.observe_command(branch, 10_100, at_ms(2100));
-        assert_eq!(estimate.get_elapsed_ms(at_ms(2100)), 1998);
+        assert_eq!(estimate.get_elapsed_ms(at_ms(2100)), 1973);
         assert_eq!(
             estimate.get_elapsed_ms(at_ms(600_000)),
             MAX_COUNTED_OUTAGE_MS
         );
         estimate.observe_command(Some(BranchId(2)), 10_200, at_ms(5000));
         assert_eq!(estimate.get_elapsed_ms(at_ms(5500)), 500);
+    }
+
+    #[test]
+    fn slow_leader_gives_its_successor_no_lead() {
+        let start = Instant::now();
+        let mut estimate = TimeEstimate::new(start);
+        for second in 0..60 {
+            let now = start + Duration::from_secs(second);
+            estimate.observe_command(Some(BranchId(1)), 920 * second, now);
+            assert_eq!(estimate.get_elapsed_ms(now), 0);
+        }
     }
 }

@@ -17,6 +17,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// Several renewals can fail within `TICKET_TIMEOUT`.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// A replica before release 0.10.0 sends no date until it has sampled a new leader's, once a second.
+const MISSING_DATE_TIMEOUT: Duration = Duration::from_secs(5);
+const MISSING_DATE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A ticket that delays later mutations of its scope. Dropping it releases it, unless its
 /// mutation has succeeded.
@@ -69,11 +72,22 @@ impl CatalogClient {
     pub async fn run_dated_query<Q: TypedQuery>(
         &self,
         query: Q,
-    ) -> Result<(Q::Response, Option<u64>), CatalogError> {
+    ) -> Result<(Q::Response, u64), CatalogError> {
         let request = CatalogRequest::DatedQuery(query.into(), self.get_fence());
-        let (reply, _): (DatedOutcome, _) =
-            self.send_idempotent(Route::PreferLeader, &request).await?;
-        Ok((decode_outcome::<Q>(reply.outcome)?, reply.date_unix_ms))
+        let deadline = Instant::now() + MISSING_DATE_TIMEOUT;
+        loop {
+            let (reply, _): (DatedOutcome, _) =
+                self.send_idempotent(Route::PreferLeader, &request).await?;
+            let response = decode_outcome::<Q>(reply.outcome)?;
+            if let Some(date_unix_ms) = reply.date_unix_ms {
+                return Ok((response, date_unix_ms));
+            }
+            if Instant::now() >= deadline {
+                let reason = format!("no replica sent a date within {MISSING_DATE_TIMEOUT:?}");
+                return Err(CatalogError::Unavailable { reason });
+            }
+            sleep(MISSING_DATE_RETRY_DELAY).await;
+        }
     }
 
     fn spawn_ticket_task(&self, future: impl Future + Send + 'static) {

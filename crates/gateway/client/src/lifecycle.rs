@@ -15,16 +15,17 @@ impl Client {
             .await
     }
 
-    /// Returns the buckets that have rules, and the catalog's date if it has sent one.
+    /// Returns the buckets that have rules, and the catalog's date if its feature level has rules.
     pub async fn list_lifecycles(&self) -> Result<(Vec<LifecycleEntry>, Option<u64>)> {
         let view = self.0.monitor.get_view();
         if view.get_map().membership.feature_level < REQUIRED_LEVEL {
             return Ok((Vec::new(), None));
         }
-        Ok(view
+        let (entries, date_unix_ms) = view
             .get_catalog()
             .run_dated_query(ListLifecycles {})
-            .await?)
+            .await?;
+        Ok((entries, Some(date_unix_ms)))
     }
 
     /// Performs those of `expiries` whose conditions still hold, and returns an outcome for each.

@@ -9,7 +9,6 @@ use coravel_names::{KeyForm, ListedEntry};
 use coravel_protocol::command::Operation;
 use coravel_protocol::erasure::RemovalPage;
 use coravel_protocol::query::{ListPage, TypedQuery};
-use coravel_runtime::read_wall_clock_ms;
 use coravel_segment::{NameKey, SealError};
 use coravel_types::FeatureLevel;
 use std::path::PathBuf;
@@ -94,9 +93,7 @@ impl Client {
     ) -> Result<Q::Response> {
         let is_dated = self.uses_tickets();
         let (response, date_unix_ms, _) = self.0.translator.run_query(query, is_dated).await?;
-        if is_dated {
-            record_response_date(date_unix_ms, find_latest_date(&response));
-        }
+        record_response_date(date_unix_ms, find_latest_date(&response));
         Ok(response)
     }
 
@@ -108,14 +105,14 @@ impl Client {
     ) -> Result<ListPage<T>> {
         let is_dated = self.uses_tickets();
         let (page, date_unix_ms) = self.0.lister.list_page(query, is_dated).await?;
-        if is_dated {
-            record_response_date(date_unix_ms, page.entries.iter().map(get_date).max());
-        }
+        record_response_date(date_unix_ms, page.entries.iter().map(get_date).max());
         Ok(page)
     }
 }
 
+/// `catalog_unix_ms` is `None` below feature level 7.
 fn record_response_date(catalog_unix_ms: Option<u64>, latest_unix_ms: Option<u64>) {
-    let date_unix_ms = catalog_unix_ms.unwrap_or_else(read_wall_clock_ms);
-    record_date(date_unix_ms.max(latest_unix_ms.unwrap_or(0)));
+    if let Some(date_unix_ms) = catalog_unix_ms {
+        record_date(date_unix_ms.max(latest_unix_ms.unwrap_or(0)));
+    }
 }

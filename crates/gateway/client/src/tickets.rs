@@ -16,6 +16,7 @@ use coravel_protocol::ticket::{
     FENCE_TOLERANCE, TicketGrant, TicketOrder, TicketScope, TicketTime, uses_tickets,
 };
 use coravel_rpc::{CatalogError, Commit, HeldTicket};
+use coravel_runtime::read_wall_clock_ms;
 use coravel_transport::batch_writes;
 use futures::FutureExt;
 use futures::future::Shared;
@@ -236,7 +237,7 @@ impl RequestTicket {
             tags_index: None,
             signature: self.signature,
             proposed_unix_ms: None,
-            sent_unix_ms: None,
+            sent_unix_ms: Some(read_wall_clock_ms()),
             name_key_id: form.get_name_key_id(),
         };
         // The writes of one key behind a long copy must not occupy their access key's whole queue.

@@ -215,7 +215,10 @@ impl Lister {
             bucket.apply_batch(indexes, &state, &mut batch, request.kind.get_key_kinds())?;
             Ok(request.merge_page(&plan, batch))
         };
-        Ok(Some((database.run_job(merge_page).await?, date_unix_ms)))
+        Ok(Some((
+            database.run_job(merge_page).await?,
+            Some(date_unix_ms),
+        )))
     }
 }
 

@@ -223,7 +223,8 @@ impl Translator {
     ) -> Result<(Q::Response, Option<u64>)> {
         let query = StoredQuery::<Q>(query, PhantomData);
         if is_dated {
-            Ok(self.get_catalog().run_dated_query(query).await?)
+            let (response, date_unix_ms) = self.get_catalog().run_dated_query(query).await?;
+            Ok((response, Some(date_unix_ms)))
         } else {
             Ok((self.get_catalog().run_query(query).await?, None))
         }

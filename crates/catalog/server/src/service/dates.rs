@@ -1,13 +1,17 @@
 //! Keeps a replica's clocks current, and dates mutations and reads.
 //!
-//! Every replica samples the voters' wall clocks, so a new leader has their median at once.
+//! Every replica samples the catalog hosts' wall clocks, so a new leader has a date at once.
 
-use super::{leadership::get_leadership, reads::run_query};
+use super::leadership::get_leadership;
+use super::reads::{run_query, wait_for_commits};
 use crate::clock::{CatalogClock, TimeEstimate};
+use crate::consensus::list_hosts;
 use crate::date_clock::{ClockReading, DateClock};
+use crate::error::build_unavailable;
 use crate::internal::PeerRequest;
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
+use coravel_catalog_raft::types::Vote;
 use coravel_catalog_state::StateMachine;
 use coravel_protocol::catalog::{CatalogFailure, DatedOutcome};
 use coravel_protocol::query::Query;
@@ -23,19 +27,33 @@ use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
 const SAMPLING_INTERVAL: Duration = Duration::from_secs(1);
-/// Replaces `SAMPLING_INTERVAL` until a majority of the voters has answered.
+/// Replaces `SAMPLING_INTERVAL` until the date clock has started.
 const FIRST_SAMPLING_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the cost of observing commands on a busy replica.
 const OBSERVATION_INTERVAL: Duration = Duration::from_millis(50);
-/// A follower does not date a read with an older date from the leader.
+/// A new leader waits this long for a majority of the clocks, or for a gateway's, before fewer
+/// readings or its own clock may start the date clock.
+const SAMPLING_TIMEOUT: Duration = Duration::from_secs(2);
+/// A follower asks the leader again before it dates a read with an older date.
 const MAX_LEADER_DATE_AGE: Duration = Duration::from_secs(3);
+
+/// A result of `find_leader_date`. It is valid once a read has succeeded under the same `vote`,
+/// because a deposed leader does not know the pending dates of its successor.
+#[derive(Clone, Copy)]
+struct LeaderDate {
+    unix_ms: u64,
+    vote: Vote,
+    requested_at: Instant,
+}
 
 struct ClockState {
     date_clock: DateClock,
     /// The number of mutations of each date that may still commit.
     pending_dates: BTreeMap<u64, usize>,
-    /// The last result of `find_leader_date` on the leader.
-    leader_date: Option<ClockReading>,
+    /// On a follower, the leader's last reply.
+    leader_date: Option<LeaderDate>,
+    /// The last `LeaderDate` that a read has validated.
+    last_read_unix_ms: Option<u64>,
     catalog_time: TimeEstimate,
 }
 
@@ -64,13 +82,6 @@ impl Drop for PendingDate {
     }
 }
 
-fn read_own_clock() -> ClockReading {
-    ClockReading {
-        unix_ms: read_wall_clock_ms(),
-        read_at: Instant::now(),
-    }
-}
-
 fn has_ticket_level(state: &StateMachine) -> bool {
     uses_tickets(state.get_map().membership.feature_level)
 }
@@ -78,9 +89,10 @@ fn has_ticket_level(state: &StateMachine) -> bool {
 impl Default for ReplicaClocks {
     fn default() -> Self {
         Self(Arc::new(Mutex::new(ClockState {
-            date_clock: DateClock::new(read_own_clock()),
+            date_clock: DateClock::default(),
             pending_dates: BTreeMap::new(),
             leader_date: None,
+            last_read_unix_ms: None,
             catalog_time: TimeEstimate::new(Instant::now()),
         })))
     }
@@ -97,21 +109,33 @@ impl ReplicaClocks {
         self.observe_state(state);
         let (mut clocks, now) = (self.0.lock(), Instant::now());
         let last_date_unix_ms = state.get_last_date_unix_ms().unwrap_or(0);
-        clocks.date_clock.advance_to(last_date_unix_ms, now);
+        clocks.date_clock.raise_floor(last_date_unix_ms, now);
         clock.add_elapsed_ms(clocks.catalog_time.get_elapsed_ms(now))
     }
 
-    pub fn has_sampled_majority(&self) -> bool {
-        self.0.lock().date_clock.has_majority()
-    }
-
-    pub fn get_date_unix_ms(&self) -> u64 {
-        self.0.lock().date_clock.get_unix_ms(Instant::now())
+    /// Starts the date clock if the hosts' clocks have not. `gateway_unix_ms` is absent from the
+    /// requests of releases before 0.10.0.
+    pub fn date_ticket(
+        &self,
+        gateway_unix_ms: Option<u64>,
+        leadership_age: Duration,
+    ) -> Result<u64, CatalogFailure> {
+        let (date_clock, now) = (&mut self.0.lock().date_clock, Instant::now());
+        if leadership_age >= SAMPLING_TIMEOUT {
+            date_clock.select_reading(gateway_unix_ms.unwrap_or_else(read_wall_clock_ms), now);
+        } else if let Some(unix_ms) = gateway_unix_ms.filter(|_| date_clock.has_majority()) {
+            date_clock.select_reading(unix_ms, now);
+        }
+        date_clock.get_unix_ms(now).ok_or_else(|| {
+            build_unavailable("no majority of the catalog hosts' clocks agrees on the date")
+        })
     }
 
     pub fn date_mutation(&self) -> PendingDate {
         let mut clocks = self.0.lock();
+        // Until this replica issues a ticket, every mutation is refused before its date is used.
         let unix_ms = clocks.date_clock.get_unix_ms(Instant::now());
+        let unix_ms = unix_ms.unwrap_or_else(read_wall_clock_ms);
         *clocks.pending_dates.entry(unix_ms).or_default() += 1;
         PendingDate {
             state: self.0.clone(),
@@ -119,12 +143,45 @@ impl ReplicaClocks {
         }
     }
 
+    pub fn describe_problem(&self) -> Option<String> {
+        self.0.lock().date_clock.describe_problem(Instant::now())
+    }
+
+    pub fn has_sampled_majority(&self) -> bool {
+        let date_clock = &self.0.lock().date_clock;
+        date_clock.get_unix_ms(Instant::now()).is_some()
+    }
+
+    pub fn get_date_unix_ms(&self) -> u64 {
+        self.date_ticket(None, SAMPLING_TIMEOUT)
+            .unwrap_or_else(|_| read_wall_clock_ms())
+    }
+
+    /// Returns the delay until the next round.
+    fn record_round(&self, readings: Vec<ClockReading>, host_count: usize) -> Duration {
+        let date_clock = &mut self.0.lock().date_clock;
+        let (own_unix_ms, now) = (read_wall_clock_ms(), Instant::now());
+        date_clock.set_readings(readings, host_count, own_unix_ms, now);
+        match date_clock.get_unix_ms(now) {
+            Some(_) => SAMPLING_INTERVAL,
+            None => FIRST_SAMPLING_INTERVAL,
+        }
+    }
+
     fn find_read_date(&self) -> Option<u64> {
         let clocks = self.0.lock();
-        let unix_ms = clocks.date_clock.get_unix_ms(Instant::now());
+        let unix_ms = clocks.date_clock.get_unix_ms(Instant::now())?;
         let oldest = clocks.pending_dates.keys().next().copied();
-        let has_majority = clocks.date_clock.has_majority();
-        has_majority.then(|| unix_ms.min(oldest.unwrap_or(unix_ms)))
+        Some(unix_ms.min(oldest.unwrap_or(unix_ms)))
+    }
+
+    /// Returns a date that needs no leader: later mutations follow the last one and the last read.
+    fn get_past_date(&self, state: &StateMachine) -> u64 {
+        let clocks = self.0.lock();
+        let unix_ms = state.get_last_date_unix_ms().max(clocks.last_read_unix_ms);
+        // The date clock may have stepped back by over a day since.
+        let max_unix_ms = clocks.date_clock.get_unix_ms(Instant::now());
+        unix_ms.unwrap_or(0).min(max_unix_ms.unwrap_or(u64::MAX))
     }
 
     fn observe_state(&self, state: &StateMachine) {
@@ -143,23 +200,42 @@ pub fn find_leader_date(replica: &Replica) -> Option<u64> {
     replica.clocks.find_read_date()
 }
 
+fn find_recent_leader_date(replica: &Replica) -> Option<LeaderDate> {
+    let vote = replica.view.borrow().vote;
+    if let Some(unix_ms) = find_leader_date(replica) {
+        return Some(LeaderDate {
+            unix_ms,
+            vote,
+            requested_at: Instant::now(),
+        });
+    }
+    let date = replica.clocks.0.lock().leader_date;
+    date.filter(|date| date.vote == vote && date.requested_at.elapsed() < MAX_LEADER_DATE_AGE)
+}
+
 /// The date precedes the read, so every mutation with an earlier date is in the result.
 pub async fn run_dated_query(
     replica: &Replica,
     caller: Identity,
     query: Query,
 ) -> Result<DatedOutcome, CatalogFailure> {
-    let vote = replica.view.borrow().vote;
-    let date_unix_ms = find_leader_date(replica).or_else(|| {
-        let date = replica.clocks.0.lock().leader_date?;
-        (date.read_at.elapsed() < MAX_LEADER_DATE_AGE).then_some(date.unix_ms)
-    });
+    let mut leader_date = find_recent_leader_date(replica);
+    if leader_date.is_none() {
+        // Waits for the end of an election.
+        Box::pin(wait_for_commits(replica)).await?;
+        Box::pin(fetch_leader_date(replica)).await;
+        leader_date = find_recent_leader_date(replica);
+    }
+    let past_unix_ms = replica.clocks.get_past_date(&replica.state);
     let outcome = run_query(replica, caller, query).await?;
-    // A deposed leader does not know the pending dates of its successor.
-    let was_deposed = vote.leader_id.node_id == replica.id && replica.view.borrow().vote != vote;
+    let vote = replica.view.borrow().vote;
+    let unix_ms = leader_date.and_then(|date| (date.vote == vote).then_some(date.unix_ms));
+    if unix_ms.is_some() {
+        replica.clocks.0.lock().last_read_unix_ms = unix_ms;
+    }
     Ok(DatedOutcome {
         outcome,
-        date_unix_ms: date_unix_ms.filter(|_| !was_deposed),
+        date_unix_ms: Some(unix_ms.unwrap_or(past_unix_ms)),
     })
 }
 
@@ -170,29 +246,30 @@ pub async fn track_clocks(replica: Arc<Replica>) -> Result<(), ReplicaError> {
 
 async fn sample_wall_clocks(replica: &Replica) {
     loop {
-        let hosts = replica.list_voter_hosts();
-        let samples = hosts.iter().map(|&host| sample_wall_clock(replica, host));
-        tokio::join!(join_all(samples), fetch_leader_date(replica));
-        if replica.clocks.has_sampled_majority() {
-            sleep(SAMPLING_INTERVAL).await;
-        } else {
-            sleep(FIRST_SAMPLING_INTERVAL).await;
+        // A restored catalog starts with one voter, and an empty replica without a map.
+        let mut hosts = list_hosts(replica);
+        if hosts.is_empty() {
+            hosts.extend(replica.configured_addresses.keys());
         }
+        let replies = hosts.iter().map(|&host| read_host_clock(replica, host));
+        let (replies, _) = tokio::join!(join_all(replies), fetch_leader_date(replica));
+        let readings = replies.into_iter().flatten().collect();
+        sleep(replica.clocks.record_round(readings, hosts.len())).await;
     }
 }
 
-async fn sample_wall_clock(replica: &Replica, host: CatalogHostId) -> Option<()> {
-    let reading = if host == replica.id.host {
-        read_own_clock()
+async fn read_host_clock(replica: &Replica, host: CatalogHostId) -> Option<ClockReading> {
+    let sent_at = Instant::now();
+    let unix_ms = if host == replica.id.host {
+        read_wall_clock_ms()
     } else {
-        let sent_at = Instant::now();
-        let unix_ms = replica.poll_host(host, PeerRequest::GetWallClock).await?;
-        ClockReading::from_reply(unix_ms, sent_at, read_own_clock())
+        replica.poll_host(host, PeerRequest::GetWallClock).await?
     };
-    let voters = replica.list_voter_hosts();
-    let date_clock = &mut replica.clocks.0.lock().date_clock;
-    date_clock.add_reading(host, reading, &voters, Instant::now());
-    Some(())
+    Some(ClockReading {
+        unix_ms,
+        sent_at,
+        received_at: Instant::now(),
+    })
 }
 
 async fn fetch_leader_date(replica: &Replica) -> Option<()> {
@@ -200,10 +277,16 @@ async fn fetch_leader_date(replica: &Replica) -> Option<()> {
     let leader = view
         .leader
         .filter(|_| !view.is_leader && has_ticket_level(&replica.state))?;
-    let read_at = Instant::now();
+    let requested_at = Instant::now();
     let reply = replica.poll_host::<Option<u64>>(leader.host, PeerRequest::GetReadDate);
     let unix_ms = reply.await??;
-    replica.clocks.0.lock().leader_date = Some(ClockReading { unix_ms, read_at });
+    let mut clocks = replica.clocks.0.lock();
+    clocks.date_clock.follow_leader(unix_ms, Instant::now());
+    clocks.leader_date = Some(LeaderDate {
+        unix_ms,
+        vote: view.vote,
+        requested_at,
+    });
     Some(())
 }
 
@@ -224,16 +307,10 @@ mod tests {
 
     #[test]
     fn read_is_not_dated_after_a_mutation_that_may_still_commit() {
-        let (clocks, host) = (ReplicaClocks::default(), CatalogHostId(0));
+        let clocks = ReplicaClocks::default();
         let set_clock = |unix_ms| {
-            let read_at = Instant::now();
             let date_clock = &mut clocks.0.lock().date_clock;
-            date_clock.add_reading(
-                host,
-                ClockReading { unix_ms, read_at },
-                &[host].into(),
-                read_at,
-            );
+            date_clock.follow_leader(unix_ms, Instant::now());
         };
         assert_eq!(clocks.find_read_date(), None);
         let [first, second] = [1_000_000, 2_000_000].map(|unix_ms| {

@@ -83,10 +83,10 @@ async fn maintain_membership(replica: &Replica) {
     }
 }
 
-/// Applies every earlier commit, starts the first incarnation of a new catalog, and starts `branch`.
+/// Applies every earlier commit, starts the first incarnation of a new catalog, and starts a branch.
 async fn prepare_leadership(
     replica: &Replica,
-    branch: &LazyLock<Branch>,
+    start: &LazyLock<(Branch, CatalogClock), impl FnOnce() -> (Branch, CatalogClock)>,
 ) -> Result<(), RequestError> {
     wait_for_commits(replica).await?;
     // Report streams end while this is false, which it briefly is after a long election.
@@ -116,19 +116,22 @@ async fn prepare_leadership(
         return Err(build_unavailable("too few catalog hosts have joined").into());
     }
     super::level_gate::wait_for_served_level(replica).await?;
-    let clock = replica.clocks.resume_catalog_clock(&replica.state);
-    let commands = vec![InternalCommand::StartBranch(**branch)];
+    let (branch, clock) = **start;
+    let commands = vec![InternalCommand::StartBranch(branch)];
     Ok(run_internal_commands(replica, clock, commands).await??)
 }
 
 async fn run_monitor(replica: &Replica) {
-    // Dated at its first proposal, because the catalog's time stops until the leader has a quorum.
-    let branch: LazyLock<Branch> = LazyLock::new(|| Branch {
-        id: BranchId(rand::random_range(1..=u64::MAX)),
-        started_unix_ms: read_wall_clock_ms(),
+    // Both start at the first proposal, because the catalog's time stops until the leader has a
+    // quorum. `TimeEstimate` needs one clock for all commands of the branch.
+    let start = LazyLock::new(|| {
+        let branch = Branch {
+            id: BranchId(rand::random_range(1..=u64::MAX)),
+            started_unix_ms: read_wall_clock_ms(),
+        };
+        (branch, replica.clocks.resume_catalog_clock(&replica.state))
     });
-    let branch = &branch;
-    while let Err(error) = prepare_leadership(replica, branch).await {
+    while let Err(error) = prepare_leadership(replica, &start).await {
         tracing::debug!(%error, "the leader is not ready");
         sleep(RETRY_DELAY).await;
     }
@@ -137,7 +140,8 @@ async fn run_monitor(replica: &Replica) {
     let Ok(monitor) = monitor.map_err(|error| replica.stop_with_error(error)) else {
         return;
     };
-    let leadership = Arc::new(Leadership::new(replica, monitor, branch.id));
+    let (branch, clock) = *start;
+    let leadership = Arc::new(Leadership::new(replica, monitor, branch.id, clock));
     replica.leadership.send_replace(Some(leadership.clone()));
     tokio::join!(
         watch_host_replacement(replica),

@@ -98,6 +98,11 @@ pub async fn compute_status(
             .processes
             .add_problem(Identity::Catalog(replica.id.host), description);
     }
+    if let Some(description) = replica.clocks.describe_problem() {
+        status
+            .processes
+            .add_problem(Identity::Catalog(replica.id.host), description);
+    }
     add_loss_problems(replica, &leadership, &mut status).await?;
     Ok(status)
 }

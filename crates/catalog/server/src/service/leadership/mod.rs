@@ -60,13 +60,18 @@ pub struct PositionReports {
 }
 
 impl Leadership {
-    pub(super) fn new(replica: &Replica, monitor: Monitor, branch: BranchId) -> Self {
+    pub(super) fn new(
+        replica: &Replica,
+        monitor: Monitor,
+        branch: BranchId,
+        clock: CatalogClock,
+    ) -> Self {
         Self {
             monitor: Arc::new(Mutex::new(monitor)),
             node_change: Notify::new(),
             map_locks: MapLocks::default(),
             status_queue: StatusQueue::default(),
-            clock: replica.clocks.resume_catalog_clock(&replica.state),
+            clock,
             tickets: Tickets::new(branch, &replica.state),
             started_at: Instant::now(),
             position_reports: Default::default(),
