@@ -6,6 +6,7 @@
 use crate::error::StateResult;
 use crate::keys::Key;
 use crate::tables::{META, Table, Tables, WriteTables};
+use crate::view::View;
 use coravel_types::{ClusterMap, Identity, NodeId, OperatorId};
 use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,13 +14,13 @@ use std::collections::{BTreeMap, BTreeSet};
 const MAINTENANCE_ROW: (Table<MaintenanceEnds>, u8) = (META.with_value_type(), 21);
 const TURNS_ROW: (Table<MaintenanceTurns>, u8) = (META.with_value_type(), 22);
 
-/// The wall clock at which each node's maintenance ends. The leader then removes its entry.
+/// The maintenance time at which each node's maintenance ends. The leader then removes its entry.
 pub(crate) type MaintenanceEnds = BTreeMap<NodeId, u64>;
 
 /// The last turn of each operator that has started a maintenance itself.
 pub type MaintenanceTurns = BTreeMap<OperatorId, MaintenanceTurn>;
 
-/// A period of the leader's wall clock in which one operator's maintenance may exclude the others'.
+/// A period of maintenance time in which one operator's maintenance may exclude the others'.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct MaintenanceTurn {
     #[n(0)]
@@ -41,6 +42,16 @@ pub fn list_stopping_nodes(
     nodes
         .filter_map(|(&id, node)| hosts.contains(&node.registration.host).then_some(id))
         .collect()
+}
+
+impl View {
+    /// Converts the catalog's time to the **maintenance time**, which no step of a clock moves. Its
+    /// offset continues the leaders' wall clocks, by which releases before 0.10.0 store the ends.
+    pub fn convert_to_maintenance_time(&self, unix_ms: u64) -> u64 {
+        let header = &self.state.header;
+        let offset_ms = header.maintenance_offset_ms.or(header.wall_clock_offset_ms);
+        unix_ms.saturating_add_signed(offset_ms.unwrap_or(0))
+    }
 }
 
 impl Tables {

@@ -82,6 +82,9 @@ pub struct Header {
     /// `None` below feature level 8.
     #[cbor(n(16), decode_with = "tagged::decode_strictly")]
     pub(crate) usage_scan: Option<UsageScan>,
+    /// `wall_clock_offset_ms` when the catalog reached feature level 10.
+    #[n(17)]
+    pub maintenance_offset_ms: Option<i64>,
 }
 
 /// The segments that the hospitals' usage counts.
@@ -242,6 +245,10 @@ pub(crate) struct ObjectRecord {
     /// `None` for a current object that was written without `BucketVersioning`.
     #[cbor(n(14), decode_with = "tagged::decode_strictly")]
     pub fields: Option<Box<VersionFields>>,
+    /// The gateway's clock when the version last became current or noncurrent, if that was ahead of
+    /// the date clock. No lifecycle age starts before it. `None` below feature level 10.
+    #[n(15)]
+    pub gateway_unix_ms: Option<u64>,
 }
 
 /// What a version needs in a bucket with `BucketVersioning`.
@@ -311,6 +318,7 @@ impl ObjectRecord {
             date_before_tags: None,
             is_date_shared: None,
             fields: None,
+            gateway_unix_ms: None,
         }
     }
 
@@ -404,6 +412,9 @@ pub(crate) struct UploadRecord {
     /// `None` below feature level 7.
     #[n(6)]
     pub ticket: Option<TicketTime>,
+    /// As in `ObjectRecord`, at its creation.
+    #[n(7)]
+    pub gateway_unix_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

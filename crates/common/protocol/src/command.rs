@@ -215,6 +215,9 @@ pub struct Mutation {
     pub proposed_unix_ms: Option<u64>,
     /// When the gateway dated the version, by a replica's wall clock. `None` accepts any delay
     /// until `proposed_unix_ms`. Ignored below feature level 6.
+    ///
+    /// With a ticket it is the gateway's own wall clock, which can only delay the end of a retention
+    /// or of a lifecycle age. That is ignored below feature level 10.
     #[n(7)]
     pub sent_unix_ms: Option<u64>,
     /// The name key that seals the keys of `operation`. `None` if they are plain.
@@ -291,7 +294,7 @@ pub enum MutationOrder {
     /// the greater of this and the start, so that it still overtakes every earlier request.
     #[n(3)]
     Backdated(#[n(0)] CommitIndex),
-    /// The only order from feature level 7. `tags_index` and `sent_unix_ms` are ignored.
+    /// The only order from feature level 7. `tags_index` is ignored.
     #[n(130)]
     Ticket(#[n(0)] TicketOrder),
 }

@@ -14,6 +14,16 @@ use coravel_types::{CommitIndex, UploadId};
 /// Bounds the search for a key's newest noncurrent versions among its delete markers.
 const MAX_SCANNED_VERSION_COUNT: usize = 1000;
 
+impl Request {
+    /// An age starts by the later of the catalog's clock and a gateway's, and ends by the earlier.
+    /// `gateway_start_unix_ms` is the gateway's clock at `expiry.start_unix_ms`.
+    fn is_expiry_due(&self, expiry: &Expiry, gateway_start_unix_ms: Option<u64>) -> bool {
+        let start_unix_ms = gateway_start_unix_ms.unwrap_or(0);
+        let delay_ms = start_unix_ms.saturating_sub(expiry.start_unix_ms);
+        expiry.due_unix_ms.saturating_add(delay_ms) <= self.get_earliest_date()
+    }
+}
+
 impl ApplyTransaction {
     pub(super) fn expire_entries(
         &mut self,
@@ -52,14 +62,11 @@ impl ApplyTransaction {
         let (mut indexes, mut deletions) = (Vec::new(), Vec::new());
         let mut newest_positions = None;
         for (index, expiry) in expiries.iter().enumerate() {
-            if request.proposed_unix_ms < expiry.due_unix_ms {
-                continue;
-            }
             if let ExpiryTarget::Upload(upload) = expiry.target {
                 outcomes[index] =
                     self.expire_upload(request, bucket_name, bucket, expiry, upload)?;
             } else if let Some(deletion) =
-                self.build_deletion(bucket, expiry, &mut newest_positions)?
+                self.build_deletion(request, bucket, expiry, &mut newest_positions)?
             {
                 indexes.push(index);
                 deletions.push(deletion);
@@ -74,10 +81,11 @@ impl ApplyTransaction {
         Ok(outcomes)
     }
 
-    /// Returns `None` unless the version is as `expiry` describes it. `newest_positions` caches
+    /// Returns `None` unless the version is due, and as `expiry` describes it. `newest_positions` caches
     /// `list_newest_positions`.
     fn build_deletion(
         &self,
+        request: &Request,
         bucket: &BucketRecord,
         expiry: &Expiry,
         newest_positions: &mut Option<Vec<TicketTime>>,
@@ -119,7 +127,9 @@ impl ApplyTransaction {
             }
             _ => (record.is_current_object(), date_unix_ms, None),
         };
-        let is_valid = has_role && start_unix_ms == Some(expiry.start_unix_ms);
+        let is_valid = has_role
+            && start_unix_ms == Some(expiry.start_unix_ms)
+            && request.is_expiry_due(expiry, record.gateway_unix_ms);
         Ok(is_valid.then(|| Deletion {
             key: key.clone(),
             version: removed,
@@ -163,9 +173,10 @@ impl ApplyTransaction {
         let record = self
             .tables
             .get(UPLOADS, &Key::for_upload(bucket.number, &name.key, upload))?;
-        let is_aborted = record
-            .is_some_and(|record| record.created_unix_ms == expiry.start_unix_ms)
-            && extract_outcome(self.abort_upload(request, &name, upload))?.is_ok();
+        let is_aborted = record.is_some_and(|record| {
+            record.created_unix_ms == expiry.start_unix_ms
+                && request.is_expiry_due(expiry, record.gateway_unix_ms)
+        }) && extract_outcome(self.abort_upload(request, &name, upload))?.is_ok();
         Ok(if is_aborted {
             DeletionOutcome::Deleted
         } else {

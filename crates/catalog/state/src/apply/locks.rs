@@ -1,7 +1,8 @@
 //! A bucket's versioning settings, and Object Lock.
 //!
-//! A retention holds until its date has passed on the date clock, and its duration on the catalog's
-//! time, which never advances faster than real time. So no step of the wall clocks ends it early (I15).
+//! A retention holds until its date has passed on the date clock and on the gateway's, and its
+//! duration on the catalog's time, which no wall clock moves. The duration counts from the earlier of
+//! the same two clocks, so neither of them alone ends a retention early (I15).
 
 use super::{ApplyTransaction, Request};
 use crate::error::RequestResult;
@@ -82,7 +83,8 @@ impl ApplyTransaction {
         Ok(self.tables.insert(BUCKETS, &key, &record)?)
     }
 
-    /// Gives a new version `lock`, and the default retention of `bucket` if `lock` has no retention.
+    /// Gives a new version `lock`, and the default retention of `bucket` if `lock` has no retention
+    /// or one that has passed, as it can during a multipart upload.
     pub(super) fn add_initial_lock(
         &self,
         request: &Request,
@@ -94,13 +96,27 @@ impl ApplyTransaction {
             return;
         };
         let date_unix_ms = record.summary.get_date_unix_ms();
-        let default_retention = versioning.default_retention.map(|default| Retention {
-            mode: default.mode,
-            until_unix_ms: date_unix_ms.saturating_add(default.period.to_milliseconds()),
+        let default_retention = versioning.default_retention.map(|default| {
+            let retention = Retention {
+                mode: default.mode,
+                until_unix_ms: date_unix_ms.saturating_add(default.period.to_milliseconds()),
+            };
+            self.convert_retention(retention, request.proposed_unix_ms)
         });
-        let retention = lock.retention.or(default_retention);
+        let start_unix_ms = request.get_earliest_date();
+        let retention = lock
+            .retention
+            .map(|retention| self.convert_retention(retention, start_unix_ms));
+        let is_replaced = self.get_rules().replaces_passed_retentions
+            && lock
+                .retention
+                .is_some_and(|retention| retention.until_unix_ms <= start_unix_ms);
         let fields = record.edit_fields();
-        fields.retention = retention.map(|retention| self.convert_retention(request, retention));
+        fields.retention = if is_replaced {
+            default_retention.or(retention)
+        } else {
+            retention.or(default_retention)
+        };
         fields.legal_hold = lock.legal_hold;
     }
 
@@ -111,7 +127,8 @@ impl ApplyTransaction {
         retention: Option<Retention>,
         bypasses_governance: bool,
     ) -> Result<(), Refusal> {
-        let mut new = retention.map(|retention| self.convert_retention(request, retention));
+        let start_unix_ms = request.get_earliest_date();
+        let mut new = retention.map(|retention| self.convert_retention(retention, start_unix_ms));
         if let Some(old) = self.find_binding_retention(request, record, bypasses_governance) {
             let extension = new.as_mut().filter(|new| {
                 new.retention.mode == old.retention.mode
@@ -148,15 +165,14 @@ impl ApplyTransaction {
     ) -> Option<RetentionRecord> {
         let stored = record.get_fields().retention?;
         let has_expired = stored.expires_unix_ms <= self.unix_ms
-            && stored.retention.until_unix_ms <= request.proposed_unix_ms;
+            && stored.retention.until_unix_ms <= request.get_earliest_date();
         let is_bypassed = bypasses_governance && stored.retention.mode == RetentionMode::Governance;
         (!has_expired && !is_bypassed).then_some(stored)
     }
 
-    fn convert_retention(&self, request: &Request, retention: Retention) -> RetentionRecord {
-        let duration_ms = retention
-            .until_unix_ms
-            .saturating_sub(request.proposed_unix_ms);
+    /// The duration counts from the date `start_unix_ms`.
+    fn convert_retention(&self, retention: Retention, start_unix_ms: u64) -> RetentionRecord {
+        let duration_ms = retention.until_unix_ms.saturating_sub(start_unix_ms);
         RetentionRecord {
             retention,
             expires_unix_ms: self.unix_ms.saturating_add(duration_ms),

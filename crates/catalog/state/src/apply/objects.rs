@@ -275,12 +275,15 @@ impl ApplyTransaction {
         &mut self,
         request: &Request,
         mut change: KeyChange,
-        version: Option<ObjectRecord>,
+        mut version: Option<ObjectRecord>,
     ) -> StateResult<()> {
         if change.is_overtaken {
             return version.map_or(Ok(()), |record| {
                 self.supersede_object(request, &change.bucket, change.key, &record)
             });
+        }
+        if let Some(record) = &mut version {
+            record.gateway_unix_ms = request.find_later_gateway_date();
         }
         let (bucket, key) = (change.bucket, change.key);
         let object_key = Key::for_object(bucket.number, key);
@@ -318,7 +321,7 @@ impl ApplyTransaction {
         next: Option<&ObjectRecord>,
     ) -> StateResult<()> {
         let (bucket, key) = (change.bucket, change.key);
-        let Some(latest) = change.latest.take() else {
+        let Some(mut latest) = change.latest.take() else {
             return Ok(());
         };
         if latest.is_delete_marker() {
@@ -338,6 +341,7 @@ impl ApplyTransaction {
         }
         match next {
             Some(next) if !change.discards_latest && next.get_name() != latest.get_name() => {
+                latest.gateway_unix_ms = request.find_later_gateway_date();
                 self.demote_version(request, change, latest, next.summary.get_date_unix_ms())
             }
             Some(_) => self.supersede_version(request, &bucket, key, &latest),

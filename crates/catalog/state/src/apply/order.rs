@@ -20,6 +20,8 @@ pub(super) struct Fence {
     order: TicketOrder,
     /// `Header::first_ticket`.
     first_ticket: TicketTime,
+    /// The gateway's wall clock, from feature level 10. It dates nothing that a client sees.
+    gateway_unix_ms: Option<u64>,
 }
 
 impl Fence {
@@ -36,6 +38,24 @@ impl Request {
     pub(super) fn get_ticket_time(&self) -> Option<TicketTime> {
         match &self.order {
             RequestOrder::Ticket(fence) => Some(fence.order.ticket.time),
+            RequestOrder::Index(_) => None,
+        }
+    }
+
+    /// Returns a date that both the catalog's clock and the gateway's have reached.
+    pub(super) fn get_earliest_date(&self) -> u64 {
+        self.proposed_unix_ms
+            .min(self.get_gateway_date().unwrap_or(u64::MAX))
+    }
+
+    pub(super) fn find_later_gateway_date(&self) -> Option<u64> {
+        self.get_gateway_date()
+            .filter(|&unix_ms| unix_ms > self.proposed_unix_ms)
+    }
+
+    fn get_gateway_date(&self) -> Option<u64> {
+        match &self.order {
+            RequestOrder::Ticket(fence) => fence.gateway_unix_ms,
             RequestOrder::Index(_) => None,
         }
     }
@@ -110,7 +130,7 @@ impl ApplyTransaction {
     pub(super) fn build_order(&self, mutation: &Mutation) -> Result<RequestOrder, Refusal> {
         let (order, start) = match mutation.order {
             MutationOrder::Ticket(order) => {
-                let fence = self.build_fence(order)?;
+                let fence = self.build_fence(order, mutation.sent_unix_ms)?;
                 (RequestOrder::Ticket(fence), mutation.start.index)
             }
             _ if self.get_rules().requires_tickets => return Err(Refusal::StaleTicket),
@@ -125,7 +145,7 @@ impl ApplyTransaction {
         Ok(order)
     }
 
-    fn build_fence(&self, order: TicketOrder) -> Result<Fence, Refusal> {
+    fn build_fence(&self, order: TicketOrder, sent_unix_ms: Option<u64>) -> Result<Fence, Refusal> {
         if order.ticket.branch != self.state.branch {
             return Err(Refusal::StaleTicket);
         }
@@ -136,6 +156,7 @@ impl ApplyTransaction {
         Ok(Fence {
             order,
             first_ticket: self.state.header.first_ticket.unwrap_or_default(),
+            gateway_unix_ms: sent_unix_ms.filter(|_| self.get_rules().checks_gateway_dates),
         })
     }
 }

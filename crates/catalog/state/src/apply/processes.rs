@@ -131,6 +131,11 @@ impl ApplyTransaction {
         if !had_lock_digests {
             self.start_recording_lock_digests()?;
         }
+        if self.get_rules().fixes_maintenance_offset {
+            let header = &mut self.state.header;
+            let offset_ms = header.wall_clock_offset_ms.unwrap_or(0);
+            header.maintenance_offset_ms.get_or_insert(offset_ms);
+        }
         if level >= FeatureLevel::VERSIONS_AND_NODE_MAPS {
             self.continue_usage_scan()?;
         }

@@ -57,6 +57,12 @@ pub(super) struct ApplyRules {
 
     /// A mutation that may add a lock changes its hospital's digest in `LockHistory`.
     pub records_lock_digests: bool,
+    /// Retentions and lifecycle ages must also end by `Mutation::sent_unix_ms`.
+    pub checks_gateway_dates: bool,
+    /// A new version whose retention has already passed gets the bucket's default.
+    pub replaces_passed_retentions: bool,
+    /// An election no longer changes the clock of maintenances.
+    pub fixes_maintenance_offset: bool,
     /// The marker of an expired lease has the catalog's time.
     pub dates_expired_leases: bool,
     /// The row of a dead segment is trimmed only if the segment is dead without it.
@@ -110,6 +116,9 @@ impl ApplyRules {
             stores_inheritable_dates: level >= FeatureLevel::LIFECYCLE_AND_ERASURE,
 
             records_lock_digests: level >= LOCK_DIGEST_LEVEL,
+            checks_gateway_dates: level >= FeatureLevel::GUARDED_ERASURE,
+            replaces_passed_retentions: level >= FeatureLevel::GUARDED_ERASURE,
+            fixes_maintenance_offset: level >= FeatureLevel::GUARDED_ERASURE,
             dates_expired_leases: level >= FeatureLevel::GUARDED_ERASURE,
             keeps_dead_rows_of_expired_leases: level >= FeatureLevel::GUARDED_ERASURE,
             separates_version_dates: level >= FeatureLevel::GUARDED_ERASURE,

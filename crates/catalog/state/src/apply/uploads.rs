@@ -40,6 +40,7 @@ impl ApplyTransaction {
             segment_count: 0,
             signature: self.get_storable_date(request),
             ticket: request.get_ticket_time(),
+            gateway_unix_ms: request.find_later_gateway_date(),
         };
         self.add_name(request, bucket, &name.key)?;
         let queue_key = build_queue_key(&key, &upload);

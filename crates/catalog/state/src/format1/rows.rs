@@ -121,7 +121,7 @@ define_frozen! {
         segment_count: u64,
         allow_shared_hosts: bool,
         rebuilding_operators: [Option<OperatorId>; 6],
-    } with { limits: crate::Limits::INITIAL, restored_unix_ms: None, wall_clock_offset_ms: None, first_ticket: None, last_date_unix_ms: None, noncurrent_version_count: None, usage_scan: None }
+    } with { limits: crate::Limits::INITIAL, restored_unix_ms: None, wall_clock_offset_ms: None, first_ticket: None, last_date_unix_ms: None, noncurrent_version_count: None, usage_scan: None, maintenance_offset_ms: None }
 
     struct GroupSummary => crate::group_summary::GroupSummary {
         live_count: u64,
@@ -180,7 +180,8 @@ define_frozen! {
         is_date_weak: None,
         date_before_tags: None,
         is_date_shared: None,
-        fields: None
+        fields: None,
+        gateway_unix_ms: None
     }
 
     struct UploadRecord => live::UploadRecord {
@@ -189,7 +190,7 @@ define_frozen! {
         created_unix_ms: u64,
         sealed_attributes: Bytes,
         segment_count: u32,
-    } with { signature: None, ticket: None }
+    } with { signature: None, ticket: None, gateway_unix_ms: None }
 
     struct PartRecord => live::PartRecord {
         summary: ManifestSummary,

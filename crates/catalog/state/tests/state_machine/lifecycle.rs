@@ -174,6 +174,66 @@ fn entry_waits_for_the_date_clock() {
 }
 
 #[test]
+fn age_that_starts_under_a_slow_date_clock_counts_from_the_gateways() {
+    /// Starts the age of an entry, after the two versions have been written.
+    type Start = fn(&mut VersionHarness, [VersionName; 2]) -> Expiry;
+    let cases: [Start; 6] = [
+        |catalog, _| {
+            let name = catalog.put_version("a");
+            catalog.plan_expiry(name, 0)
+        },
+        |catalog, [_, current]| {
+            catalog.put_version("a");
+            catalog.plan_expiry(current, 0)
+        },
+        |catalog, [old, _]| {
+            catalog.promote_version("a", old).unwrap();
+            catalog.plan_expiry(old, 0)
+        },
+        |catalog, [old, current]| {
+            catalog.remove_version(current, false).unwrap();
+            catalog.plan_expiry(old, 0)
+        },
+        |catalog, _| {
+            let name = catalog.add_marker("b");
+            catalog.plan_expiry(name, 0)
+        },
+        |catalog, _| {
+            let (upload, start_unix_ms) = (UploadId([1; 16]), catalog.date_unix_ms);
+            let creation = Operation::CreateUpload {
+                name: build_name("a"),
+                upload,
+                created_unix_ms: start_unix_ms,
+                sealed_attributes: Bytes::new(),
+            };
+            catalog.apply_operation(creation).unwrap();
+            Expiry {
+                key: "a".into(),
+                target: ExpiryTarget::Upload(upload),
+                start_unix_ms,
+                due_unix_ms: start_unix_ms,
+            }
+        },
+    ];
+    for (case_index, start_age) in cases.into_iter().enumerate() {
+        let mut catalog = VersionHarness::with_rules();
+        catalog.raise_level(FeatureLevel::GUARDED_ERASURE);
+        catalog.renew_lease();
+        let names = [(); 2].map(|()| catalog.put_version("a"));
+        catalog.step_date_clock(-40);
+        let mut expiry = start_age(&mut catalog, names);
+        expiry.due_unix_ms += 30 * DAY_MS;
+        catalog.step_date_clock(40);
+        catalog.advance_clocks(30 * DAY_MS - 1000);
+        let outcome = catalog.expire_entry(&expiry).unwrap();
+        assert_eq!(outcome, PreconditionFailed, "case_index={case_index}");
+        catalog.advance_clocks(1000);
+        let outcome = catalog.expire_entry(&expiry).unwrap();
+        assert_ne!(outcome, PreconditionFailed, "case_index={case_index}");
+    }
+}
+
+#[test]
 fn change_after_the_listing_prevents_the_expiry() {
     type Change = fn(&mut VersionHarness, [VersionName; 3]);
     fn set_tags(catalog: &mut VersionHarness, name: VersionName) {

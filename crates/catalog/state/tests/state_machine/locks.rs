@@ -5,6 +5,7 @@ use coravel_protocol::command::Refusal;
 use coravel_protocol::versions::DeletionOutcome::{Deleted, Locked};
 use coravel_protocol::versions::RetentionMode::{Compliance, Governance};
 use coravel_protocol::versions::*;
+use coravel_types::FeatureLevel;
 
 type Outcome = Result<(), Refusal>;
 
@@ -144,6 +145,70 @@ fn fast_date_clock_at_the_write_does_not_shorten_a_retention() {
     assert_eq!(catalog.remove_version(name, false), Ok(Locked));
     catalog.advance_clocks(DAY_MS);
     assert_eq!(catalog.remove_version(name, false), Ok(Deleted));
+}
+
+#[test]
+fn retention_lasts_its_duration_on_the_slower_of_the_date_clock_and_the_gateways() {
+    for (date_step_days, gateway_step_days) in [(40, 0), (9, 0), (0, 9)] {
+        for is_set_later in [false, true] {
+            let mut catalog = VersionHarness::with_object_lock();
+            catalog.raise_level(FeatureLevel::GUARDED_ERASURE);
+            let retention = catalog.build_retention(Compliance, 10);
+            catalog.step_date_clock(date_step_days);
+            catalog.gateway_lead_ms += gateway_step_days * DAY_MS as i64;
+            let lock = VersionLock {
+                retention: retention.filter(|_| !is_set_later),
+                legal_hold: None,
+            };
+            let (name, _) = catalog.put_locked("a", Some(lock)).unwrap();
+            if is_set_later {
+                catalog.set_retention(retention, false).unwrap();
+            }
+            catalog.advance_clocks(10 * DAY_MS - 1000);
+            // Only the duration protects the version from these clocks.
+            catalog.date_unix_ms += 100 * DAY_MS;
+            assert_eq!(catalog.remove_version(name, false), Ok(Locked));
+            catalog.advance_clocks(1000);
+            assert_eq!(catalog.remove_version(name, false), Ok(Deleted));
+        }
+    }
+}
+
+#[test]
+fn gateways_clock_protects_an_older_retention_from_feature_level_10() {
+    for (level, expected) in [
+        (FeatureLevel::LIFECYCLE_AND_ERASURE, Deleted),
+        (FeatureLevel::GUARDED_ERASURE, Locked),
+    ] {
+        let mut catalog = VersionHarness::with_object_lock();
+        let lock = VersionLock {
+            retention: catalog.build_retention(Compliance, 10),
+            legal_hold: None,
+        };
+        catalog.step_date_clock(40);
+        let (name, _) = catalog.put_locked("a", Some(lock)).unwrap();
+        catalog.raise_level(level);
+        assert_eq!(catalog.remove_version(name, false), Ok(expected));
+    }
+}
+
+#[test]
+fn default_replaces_a_retention_that_has_passed_on_both_clocks() {
+    for (elapsed_days, date_step_days, expected_mode) in [(2, 0, Compliance), (0, 2, Governance)] {
+        let mut catalog = VersionHarness::with_object_lock();
+        catalog.raise_level(FeatureLevel::GUARDED_ERASURE);
+        catalog.set_default_retention(Some(5)).unwrap();
+        let lock = VersionLock {
+            retention: catalog.build_retention(Governance, 1),
+            legal_hold: None,
+        };
+        catalog.advance_clocks(elapsed_days * DAY_MS);
+        catalog.step_date_clock(date_step_days);
+        let (name, _) = catalog.put_locked("a", Some(lock)).unwrap();
+        let retention = catalog.list_all_versions(1)[0].lock.retention;
+        assert_eq!(retention.unwrap().mode, expected_mode);
+        assert_eq!(catalog.remove_version(name, false), Ok(Locked));
+    }
 }
 
 #[test]

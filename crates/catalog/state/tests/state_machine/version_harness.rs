@@ -17,6 +17,8 @@ const BRANCH: BranchId = BranchId(1);
 pub struct VersionHarness {
     pub harness: Harness,
     pub date_unix_ms: u64,
+    /// How far the gateway's clock is ahead of the date clock.
+    pub gateway_lead_ms: i64,
     /// Replaces the fence of the next mutation.
     pub next_fence: Option<TicketTime>,
     /// The signed date of the following mutations.
@@ -44,6 +46,7 @@ impl VersionHarness {
         Self {
             harness,
             date_unix_ms: 1_900_000_000_000,
+            gateway_lead_ms: 0,
             next_fence: None,
             signed_unix_s: None,
             name_key_id: None,
@@ -69,6 +72,18 @@ impl VersionHarness {
         self.date_unix_ms += duration_ms;
     }
 
+    /// Steps the date clock, and not the gateway's.
+    pub fn step_date_clock(&mut self, day_count: i64) {
+        let step_ms = day_count * DAY_MS as i64;
+        self.date_unix_ms = self.date_unix_ms.strict_add_signed(step_ms);
+        self.gateway_lead_ms -= step_ms;
+    }
+
+    pub fn raise_level(&mut self, level: FeatureLevel) {
+        let command = InternalCommand::RaiseFeatureLevel(level);
+        self.harness.apply_internal(command).unwrap();
+    }
+
     /// Returns a fence that follows all earlier mutations and precedes all later ones.
     pub fn read_fence(&mut self) -> TicketTime {
         self.advance_clocks(1);
@@ -92,6 +107,7 @@ impl VersionHarness {
         });
         mutation.name_key_id = self.name_key_id;
         mutation.proposed_unix_ms = Some(self.date_unix_ms);
+        mutation.sent_unix_ms = self.date_unix_ms.checked_add_signed(self.gateway_lead_ms);
         mutation.signature = self.signed_unix_s.map(|unix_s| MutationSignature {
             date: SignatureDate { signer: 1, unix_s },
             deadline_unix_s: unix_s + 1,
