@@ -1,0 +1,70 @@
+# The catalog's time
+
+**Problem.** Model testers found nine bugs in the clocks of 0.9.0, five of which lost data. The date clock had been patched several times
+([write order](write-order.md)), and three assumptions were behind all nine:
+
+1. A reading that is missing is a slow one, and the present voters are all hosts.
+2. A duration can be derived from the clock that it is meant to check.
+3. Monotonic clocks differ by 0.1%. chrony slews by up to 8.3%.
+
+## The clocks
+
+| Clock | Source | Used for |
+|---|---|---|
+| The date clock | A monotonic clock, kept inside the range of the hosts' median | `Last-Modified` and `Date` |
+| The catalog's time | The leader's monotonic clock, continued across elections | Tickets, grace periods, a retention's duration, maintenances |
+| The gateway's clock | `Mutation::sent_unix_ms` | Only to delay the end of a retention or of an age |
+
+## The date
+
+Each round asks every host of the map. A reply is a range as wide as its round trip, and a missing one is unbounded. The median lies between
+the latest time that a majority has reached and the earliest that a majority has not passed. With at most two wrong clocks that range contains
+the real time, so a running clock moves only when it leaves the range.
+
+| Option for a clock that has not started, while the range is wide | Result |
+|---|---|
+| The range's start, as in 0.9.0 | One slow clock of three dates every version |
+| The largest set that agrees | Two wrong clocks that share a time server outvote one right one, and two against two is undecided |
+| The last committed date | It is as old as the outage |
+| Refuse writes | Two faults that the catalog should tolerate stop it |
+| The gateway's clock, clamped to the range | A gateway's permitted 15 minutes become the catalog's error. Bug 23 was of that kind |
+| **The reading nearest to the gateway's clock** | Chosen. A follower first takes the leader's date, so this is needed only after a restart of all |
+
+Readings no longer outlive their round. An old one continued on the reader's own monotonic clock, so with two hosts down a slewing leader
+was a majority by itself.
+
+A read without a valid date from the leader gets that of the last read or mutation. Both precede every later mutation.
+
+## Irreversible ends
+
+| Option for a lifecycle age | Result |
+|---|---|
+| Refuse a ticket whose date is far from the gateway's clock | A wrong clock stops all writes, and a smaller error still shortens the age |
+| Count it on the catalog's time, which a version's ticket has | Every outage and every restore delays all expiries for good |
+| Date the version by the later clock | Bug 23: a fast gateway postdates its key |
+| **Store the gateway's date apart, if it is later** | Chosen. With synchronized clocks it precedes the leader's, and no row grows |
+
+The catalog delays an expiry by the stored lead, so listings and the scan are unchanged. A retention's duration counts from the earlier of the
+two clocks, and its date must have passed on both. A wrong clock can therefore make either end late, by its error.
+
+A maintenance is stored on the catalog's time plus an offset. Below level 10 that is the leader's wall clock at its election, which 0.9.0
+understands. The finalization fixes the offset, so no row is converted, and a maintenance that is planned during it keeps its meaning.
+
+## Elections
+
+A follower extrapolated the leader's clock from the least delayed command of the whole branch. Under a leader that ran 8% slow for a minute,
+it gained 5 s. It now only bounds the instant at which the last command was logged, from the distance to the one before, and a successor adds
+the time since then. That needs one clock per branch: the leader had started a second one after `StartBranch`.
+
+Discounting the election by 10% was rejected. It lowers the fences of all waiting requests, and leaves a fast leader's clock as wrong as before.
+
+## What stays
+
+- After a corrected forward step of a majority, dates stay ahead for twice the step. Stepping back would hide writes from a mirror that has read
+  a `Date` meanwhile. `status` and `object restore` name the lead.
+- If the gateway and a majority of the catalog hosts share an error, nothing can reveal it to a lifecycle rule. A retention still lasts its duration.
+
+## Tests
+
+`date_clock/model.rs` runs five replicas through steps, slews, late and lost replies, restarts and elections, and compares each date and each
+election with the true time.
