@@ -440,7 +440,7 @@ async fn check_deferred_deletion(is_restarted: bool) {
     assert_eq!(node.run_scrub().await.deleted_count, 0);
     node.assert_stored(&projection).await;
     if is_restarted {
-        // A shutdown waits only 3 s for the checkpoint, whose `last_sweep_end` records the deferral.
+        // The checkpoint's `last_sweep_end` records the deferral.
         let marker = minicbor::to_vec(std::time::UNIX_EPOCH).unwrap();
         wait_until("the checkpoint of the deferral", || {
             std::fs::read(node.config.data_dir.join("checkpoint"))
