@@ -4,12 +4,13 @@ use super::{BUCKET, Cluster, Operator};
 use crate::engine::{HostId, get_address};
 use anyhow::{Result, bail, ensure};
 use coravel_client::{ClientError, ObjectName, ObjectReport, ProjectionState, VersionName};
-use coravel_history::retry_until_ok;
+use coravel_history::{Action, ObjectClient, Recorder, retry_until_ok};
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
 use coravel_protocol::node::{NodeRequest, ScrubSummary};
 use coravel_protocol::status::{ClusterStatus, OperatorStatus};
 use coravel_rpc::{CatalogError, receive_reply};
 use coravel_types::{Identity, OperatorId, Slot, VersionId};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -153,14 +154,25 @@ impl Cluster {
     }
 
     /// Returns the current version of each key, or `None` if it is absent. Reads no projection.
-    pub fn lookup_versions(&mut self, keys: Vec<String>) -> Result<Vec<Option<VersionId>>> {
+    /// Adds each answer to the history of `recorder`.
+    pub fn lookup_versions(
+        &mut self,
+        keys: Vec<String>,
+        recorder: Arc<Recorder<impl ObjectClient>>,
+    ) -> Result<Vec<Option<VersionId>>> {
         self.run_client(self.gateways[0], async move |client| {
             let lookups = keys.iter().map(|key| {
                 retry_until_ok("a lookup", async || {
-                    match client.lookup_object(&build_object_name(key)).await {
-                        Err(ClientError::Refused(Refusal::NoSuchKey)) => Ok(None),
-                        object => Ok(Some(object?.get_info().version)),
-                    }
+                    let start_us = recorder.get_time_us();
+                    let object = match client.lookup_object(&build_object_name(key)).await {
+                        Err(ClientError::Refused(Refusal::NoSuchKey)) => None,
+                        object => Some(object?),
+                    };
+                    let info = object.as_ref().map(|object| object.get_info());
+                    let version = info.map(|info| info.attributes.etag.to_string());
+                    let detail = "the final lookup".to_owned();
+                    recorder.record_event(start_us, key, Action::Read { version }, detail);
+                    Ok(info.map(|info| info.version))
                 })
             });
             futures::future::try_join_all(lookups).await

@@ -300,24 +300,19 @@ impl Run {
 
     /// A status covers only the versions that precede it, and an abandoned write can commit later.
     /// So a key that fails, and whose version has changed, is verified again after another status.
-    /// A key that has disappeared is read again, so the history must explain it by a deletion.
+    /// The lookups are in the history, which must explain each change or absence by a write.
     fn verify_current_versions(&mut self, mut keys: Vec<String>) -> Result<()> {
+        let recorder = self.recorder.clone();
+        let lookup_versions =
+            |cluster: &mut Cluster, keys| cluster.lookup_versions(keys, recorder.clone());
         while !keys.is_empty() {
-            let versions = self.cluster.lookup_versions(keys.clone())?;
+            let versions = lookup_versions(&mut self.cluster, keys.clone())?;
             self.wait_for_stable_placement()?;
             for (key, version) in std::mem::take(&mut keys).into_iter().zip(versions) {
-                if version.is_none() {
-                    self.log_step(format!("{key} is absent after its final read"));
-                    let workload = self.workload.clone();
-                    let listed_keys =
-                        self.run_user_task(async move { workload.read_all_keys().await })?;
-                    if listed_keys.contains(&key) {
-                        let versions = self.cluster.lookup_versions(vec![key.clone()])?;
-                        ensure!(versions != [None], "{key} is listed, but its lookup fails");
-                        keys.push(key);
-                    }
-                } else if let Err(error) = self.cluster.verify_objects(vec![key.clone()]) {
-                    if self.cluster.lookup_versions(vec![key.clone()])? == [version] {
+                if version.is_some()
+                    && let Err(error) = self.cluster.verify_objects(vec![key.clone()])
+                {
+                    if lookup_versions(&mut self.cluster, vec![key.clone()])? == [version] {
                         return Err(error);
                     }
                     self.log_step(format!("{key} was overwritten after the status"));
