@@ -28,4 +28,4 @@ One traced run each of 15,000 PUTs of 0.3 MB on 32 Zen 3 vCPUs. The second also 
 
 **The wrong guess** was that it would also save CPU time. The catalog takes 1.18 ms per PUT instead of 1.24: faster entries are smaller, and each costs four appends.
 
-A test that flipped the keys of new objects in the state file found none there before the next checkpoint. It now flips and reads until the replica reports the damage.
+A test that flipped the keys of new objects in the state file found none there before the next checkpoint. It now waits for two flushes, and then flips and reads once.

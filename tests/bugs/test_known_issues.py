@@ -32,6 +32,8 @@ def run_case(name):
         environment = os.environ | {
             "AWS_EC2_METADATA_DISABLED": "true",
             "PYTHONPATH": str(DIRECTORY / "support"),
+            # The cases run concurrently, so each claims its own ports.
+            "STRESS_BASE_PORT": "",
             "STRESS_DIRECTORY": directory,
         }
         command = ["timeout", "--kill-after=30", str(TIMEOUT_S), sys.executable, DIRECTORY / f"cases/{name}.py"]

@@ -169,15 +169,23 @@ fn limit_descriptors(
 async fn nodes_without_descriptors_refuse_writes_and_recover_without_a_restart() -> Result<()> {
     let mut cluster = TestCluster::start(&TestOptions::default()).await?;
     let mut objects = preload_objects(&cluster, "before", 8).await?;
-    // A write to an open extent needs no descriptor. A restart closes the extents, and a deletion
-    // makes the gateway connect without opening one.
+    // A write to an open extent needs no descriptor, and a restart closes the extents.
     cluster.stop_processes(&TWO_NODES)?;
     cluster.start_and_wait(&TWO_NODES).await?;
     cluster.wait_until_repaired().await?;
+    // These open the gateway's connections for probes and for uploads, and the extent of one group.
     cluster.s3[0].delete_object("absent").await?;
+    objects.extend(cluster.put_objects("connected", [1000]).await?);
+    cluster.wait_until_repaired().await?;
     limit_descriptors(&cluster, &TWO_NODES, Some(3))?;
     for _ in 0..10 {
-        check_refusal(cluster.s3[0].put_object("refused", vec![1; 1000]).await)?;
+        // Each segment has its own group.
+        let result = cluster.s3[0]
+            .put_object("refused", vec![1; 8 * SEGMENT_SIZE])
+            .await;
+        let message = format!("{result:?}");
+        check_refusal(result)?;
+        assert!(message.contains("no free file descriptor"), "{message}");
     }
     cluster.check_objects(&objects).await?;
     assert!(

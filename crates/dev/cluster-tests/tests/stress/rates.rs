@@ -1,7 +1,7 @@
 //! The rate of a rebuild: its progress on a machine without idle CPU time, and the limits.
 
 use crate::support::*;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use coravel_cluster_tests::{TestCluster, TestOptions};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::sync::Arc;
@@ -49,10 +49,12 @@ async fn segments_with_four_projections_are_restored_while_background_threads_ar
     rebuild_beside_busy_threads(Some("op0")).await
 }
 
+/// Repair has no guaranteed rate, and 3.5 MB/s are needed (journal/repair-weight.md).
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "long form: saturates two cores"]
-async fn rebuild_finishes_while_background_threads_are_starved() -> Result<()> {
-    rebuild_beside_busy_threads(None).await
+#[ignore = "expected to fail; long form: saturates two cores"]
+#[should_panic(expected = "the rebuild is too slow")]
+async fn rebuild_finishes_while_background_threads_are_starved() {
+    rebuild_beside_busy_threads(None).await.unwrap();
 }
 
 async fn rebuild_beside_busy_threads(stopped_operator: Option<&str>) -> Result<()> {
@@ -71,7 +73,8 @@ async fn rebuild_beside_busy_threads(stopped_operator: Option<&str>) -> Result<(
         wait_for_metric(&cluster, &targets, "repair_restored_bytes", |sum| {
             sum >= size
         })
-        .await?;
+        .await
+        .with_context(|| format!("the rebuild is too slow to reach {percent}%"))?;
         let rate = size as f64 / started_at.elapsed().as_secs_f64();
         eprintln!("{percent}% restored at {:.1} MB/s", rate / 1e6);
     }
