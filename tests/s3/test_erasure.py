@@ -1,10 +1,13 @@
 """`coravel object erase`. After a complete receipt, neither salvage nor a byte search finds the data."""
 
+import contextlib
+import http.client
 import json
 import os
 import signal
 import subprocess
 import tempfile
+import urllib.parse
 from pathlib import Path
 
 import pytest
@@ -17,6 +20,7 @@ from test_status_after_restore import restore_catalog
 COMPLETE, FAILED, PENDING = 0, 1, 75
 SHORT_GRACE_PERIOD = ("--set", "catalog.monitor.grace_period=1s", "--set", "catalog.monitor.tombstone_retention=1s")
 WAIT = ("--wait", "60s")
+LATE_RECEIPT = ("--receipt-only", "--exact-names")
 BLOCK_SIZE = 4096
 
 
@@ -43,9 +47,10 @@ def list_outstanding_types(receipt):
 
 
 def erase_immediately(cluster, *arguments):
+    """The receipt needs --exact-names, because an erased lost write leaves no record."""
     request = collect_receipt(cluster, PENDING, *arguments, "--immediate")["immediate_request"]
     cluster.run_admin_command("hospital", "erasure", "approve", request["id"])
-    return collect_receipt(cluster, COMPLETE, *arguments, "--receipt-only", *WAIT)
+    return collect_receipt(cluster, COMPLETE, *arguments, *LATE_RECEIPT, *WAIT)
 
 
 def list_disks(cluster):
@@ -62,8 +67,8 @@ def salvage_contents(cluster):
         return {path.read_bytes() for path in files}, summary["insufficient_segment_count"]
 
 
-def read_disk_files(cluster):
-    for disk in list_disks(cluster):
+def read_disk_files(cluster, disks=None):
+    for disk in disks or list_disks(cluster):
         for directory, _, names in os.walk(disk / "projections"):
             for name in names:
                 try:
@@ -83,6 +88,19 @@ def sample_records(cluster):
                     data[start : start + 32] for start in [offset + 640, offset + size // 2, offset + size - 256]
                 }
     return {sample for sample in samples if len(set(sample)) > 16}
+
+
+def count_nodes_with_records(cluster):
+    return sum(any(b"CORAVELE" in data for data in read_disk_files(cluster, [disk])) for disk in list_disks(cluster))
+
+
+@contextlib.contextmanager
+def start_partial_upload(url, data):
+    """Send `data` as the start of a longer PUT."""
+    parts = urllib.parse.urlsplit(url)
+    with contextlib.closing(http.client.HTTPConnection(parts.netloc, timeout=60)) as connection:
+        connection.request("PUT", f"{parts.path}?{parts.query}", data, {"Content-Length": str(len(data) + (1 << 20))})
+        yield
 
 
 def count_stored_samples(cluster, samples):
@@ -224,8 +242,8 @@ def test_erasure_after_a_restore_covers_returned_keys_and_lost_writes():
 
         receipt = collect_receipt(cluster, FAILED, url, "--receipt-only", *WAIT)
         assert list_outstanding_types(receipt) == {"present", "kept_for_salvage"}
-        collect_receipt(cluster, COMPLETE, f"s3://{bucket}/unaffected", "--receipt-only")
-        receipt = collect_receipt(cluster, FAILED, f"s3://{bucket}/other", "--receipt-only")
+        collect_receipt(cluster, COMPLETE, f"s3://{bucket}/unaffected", *LATE_RECEIPT)
+        receipt = collect_receipt(cluster, FAILED, f"s3://{bucket}/other", *LATE_RECEIPT)
         assert list_outstanding_types(receipt) == {"unmatched_name"}
         assert salvage_contents(cluster)[0] == {b"under a known lease", b"under a lost lease", *other.values()}
         erase_immediately(cluster, url)
@@ -354,9 +372,12 @@ def test_key_file_selects_exactly_its_keys(cluster, s3, versioned_bucket, tmp_pa
         (["/", "--prefix"], "does not end with '/'"),
         (["/"], "expected s3://BUCKET/KEY"),
         (["/patient1/"], "match nothing"),
-        (["/patient1/", "--receipt-only"], "add --prefix"),
-        (["/patient1", "--receipt-only"], "add --prefix"),
-        (["x/patient1/scan", "--receipt-only"], "does not exist"),
+        (["/patient1/", *LATE_RECEIPT], "add --prefix"),
+        (["/patient1", *LATE_RECEIPT], "add --prefix"),
+        (["x/patient1/scan", *LATE_RECEIPT], "does not exist"),
+        (["/patient1/scam", "--receipt-only"], "match nothing"),
+        (["/patient1/scan ", *LATE_RECEIPT], 'it matches "patient1/scan"'),
+        (['/"patient1/"', "--prefix", "--force", *LATE_RECEIPT], 'it matches "patient1/scan"'),
     ],
 )
 def test_doubtful_selection_erases_nothing(cluster, s3, bucket, arguments, expected):
@@ -369,9 +390,38 @@ def test_doubtful_selection_erases_nothing(cluster, s3, bucket, arguments, expec
 def test_name_above_deleted_keys_gets_no_complete_receipt(cluster, s3, bucket):
     s3.put_object(Bucket=bucket, Key="patient10/scan", Body=b"scan")
     s3.delete_object(Bucket=bucket, Key="patient10/scan")
-    receipt = collect_receipt(cluster, FAILED, f"s3://{bucket}/patient10", "--receipt-only")
+    receipt = collect_receipt(cluster, FAILED, f"s3://{bucket}/patient10", *LATE_RECEIPT)
     assert list_outstanding_types(receipt) == {"unmatched_name"}
-    collect_receipt(cluster, COMPLETE, f"s3://{bucket}/patient1", "--receipt-only", *WAIT)
+    collect_receipt(cluster, COMPLETE, f"s3://{bucket}/patient1", *LATE_RECEIPT, *WAIT)
+
+
+@pytest.mark.parametrize("marker", ["patient1/", "patient1"])
+def test_directory_marker_does_not_pass_for_the_keys_under_it(cluster, s3, bucket, marker):
+    for key in [marker, "patient1/ct/scan"]:
+        s3.put_object(Bucket=bucket, Key=key)
+    url = f"s3://{bucket}/{marker}"
+    for options in [["--dry-run"], [], ["--receipt-only"]]:
+        assert '"patient1/ct/scan" is under a selected name' in run_erase(cluster, FAILED, url, *options)
+    assert list_outstanding_types(collect_receipt(cluster, PENDING, url, "--exact-names")) == {"grace_period"}
+    assert list_keys(s3, bucket) == ["patient1/ct/scan"]
+
+
+def test_upload_of_a_gateway_that_died_before_an_election_is_listed_and_erased():
+    with start_cluster("--gateways", 2, "--set", "catalog.monitor.lease_timeout=15s") as cluster:
+        bucket, gateway = cluster.create_bucket(), cluster.get_gateway(1)
+        url = cluster.create_client(1).generate_presigned_url("put_object", {"Bucket": bucket, "Key": "scan"})
+        with start_partial_upload(url, os.urandom(23 << 20)):
+            wait_until(lambda: count_nodes_with_records(cluster) == 6, "the first segment on every node", timeout_s=60)
+            replicas = cluster.list_processes(role="catalog")
+            for process in [*replicas, gateway]:
+                cluster.stop_process(process)
+        for replica in replicas:
+            cluster.spawn_process(replica)
+        wait_until(lambda: all(map(cluster.is_ready, replicas)), "readiness of the replicas", timeout_s=60)
+        receipt = collect_receipt(cluster, FAILED, f"s3://{bucket}/scan", *LATE_RECEIPT, "--wait", "100s")
+        assert list_outstanding_types(receipt) == {"kept_for_salvage"}
+        erase_immediately(cluster, f"s3://{bucket}/scan")
+        assert count_nodes_with_records(cluster) == 0
 
 
 def test_hospital_can_neither_approve_nor_erase_for_another(cluster, s3, bucket):

@@ -17,6 +17,7 @@ from samples import check_object, put_version, set_versioning
 from test_erasure import (
     COMPLETE,
     FAILED,
+    LATE_RECEIPT,
     WAIT,
     collect_receipt,
     erase_immediately,
@@ -177,7 +178,7 @@ def test_receipt_does_not_wait_for_the_age_of_a_lease_from_before_a_rollback() -
             cluster.spawn_process(node)
         wait_until(lambda: has_problem(cluster, "has lost in a rollback"), "the gateway's report", timeout_s=60)
         # A used lease is otherwise rotated after 300 s.
-        run_erase(cluster, COMPLETE, f"s3://{BUCKET}/absent", "--receipt-only", "--wait", "100s")
+        run_erase(cluster, COMPLETE, f"s3://{BUCKET}/absent", *LATE_RECEIPT, "--wait", "100s")
 
 
 def test_protective_requests_succeed_without_one_operator_and_during_its_rebuild() -> None:

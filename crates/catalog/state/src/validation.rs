@@ -276,7 +276,9 @@ fn validate_operation(operation: &Operation) -> Validation {
 fn validate_version_operation(operation: &VersionOperation) -> Validation {
     match operation {
         VersionOperation::ChangeBucket { bucket, .. } => validate_bucket(bucket),
-        VersionOperation::DeleteVersions { bucket, deletions } => {
+        VersionOperation::DeleteVersions {
+            bucket, deletions, ..
+        } => {
             validate_bucket(bucket)?;
             check_range("key count", deletions.len(), 0..=MAX_DELETED_KEY_COUNT)
         }

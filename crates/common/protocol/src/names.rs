@@ -212,7 +212,9 @@ define_key_accessors!(Operation, |operation| match operation {
         Some((bucket, vec![key]))
     }
     Self::DeleteObjects { bucket, keys, .. } => Some((bucket, Vec::from_iter(keys))),
-    Self::Versions(VersionOperation::DeleteVersions { bucket, deletions }) => {
+    Self::Versions(VersionOperation::DeleteVersions {
+        bucket, deletions, ..
+    }) => {
         let mut keys = Vec::new();
         for Deletion { key, .. } in deletions {
             keys.push(key);

@@ -284,6 +284,10 @@ pub enum VersionOperation {
         bucket: String,
         #[n(1)]
         deletions: Vec<Deletion>,
+        /// From feature level 10. If a lock prevents one deletion of a key, the others of that key
+        /// are skipped too, with `PreconditionFailed`.
+        #[n(2)]
+        keeps_locked_keys: Option<bool>,
     },
     /// Refused with `NoSuchKey`, `NoSuchVersion` or `DeleteMarker` unless it selects an object.
     #[n(2)]
@@ -326,6 +330,10 @@ impl VersionOperation {
                         ..
                     },
                 ..
+            }
+            | Self::DeleteVersions {
+                keeps_locked_keys: Some(_),
+                ..
             } => FeatureLevel::GUARDED_ERASURE,
             Self::Expire { .. }
             | Self::ChangeBucket {
@@ -339,7 +347,9 @@ impl VersionOperation {
     pub fn build_scope(&self) -> TicketScope {
         match self {
             Self::ChangeBucket { bucket, .. } => TicketScope::Bucket(bucket.clone()),
-            Self::DeleteVersions { bucket, deletions } => TicketScope::Keys {
+            Self::DeleteVersions {
+                bucket, deletions, ..
+            } => TicketScope::Keys {
                 bucket: bucket.clone(),
                 keys: deletions.iter().map(|entry| entry.key.clone()).collect(),
             },
@@ -431,6 +441,10 @@ pub struct VersionEntry {
     pub tags_revision: CommitIndex,
     #[cbor(n(9), default)]
     pub lock: VersionLock,
+    /// The leader's wall clock at which the retention's duration will have elapsed on the catalog's
+    /// time. After an outage that is later than the retention's date. Release 0.9.0 does not send it.
+    #[n(10)]
+    pub retention_end_unix_ms: Option<u64>,
 }
 
 #[test]

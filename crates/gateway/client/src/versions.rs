@@ -28,6 +28,8 @@ pub struct ListedVersion {
     pub lock: VersionLock,
     /// The end of its retention, `u64::MAX` under a legal hold, or 0.
     pub locked_until_unix_ms: u64,
+    /// As in `VersionEntry`.
+    pub(crate) retention_end_unix_ms: Option<u64>,
     sealed_tags: Option<Bytes>,
 }
 
@@ -141,7 +143,11 @@ impl Client {
         if !is_plain {
             let bucket = bucket.into();
             let expected_count = deletions.len();
-            let operation = VersionOperation::DeleteVersions { bucket, deletions };
+            let operation = VersionOperation::DeleteVersions {
+                bucket,
+                deletions,
+                keeps_locked_keys: None,
+            };
             return self.run_deletions(operation, expected_count).await;
         }
         let outcomes = vec![DeletionOutcome::Deleted; deletions.len()];
@@ -225,6 +231,7 @@ impl Client {
                     (Some(true), _) => u64::MAX,
                     (_, retention) => retention.map_or(0, |retention| retention.until_unix_ms),
                 },
+                retention_end_unix_ms: entry.retention_end_unix_ms,
                 sealed_tags: entry.sealed_tags,
             }
         }))

@@ -24,9 +24,11 @@ impl ErasureSweeps {
         cause.is_some() && !is_finished && std::mem::replace(&mut self.requested, cause) != cause
     }
 
-    /// Call it before the sweep whose result goes to `record_sweep`.
-    pub fn get_requested_cause(&self) -> Option<SweepCause> {
+    /// Call it before the sweep whose result goes to `record_sweep`. Every such sweep replaces the last
+    /// result, because discarded parts become unknown without a new cause.
+    pub fn get_current_cause(&self) -> Option<SweepCause> {
         self.requested
+            .or(self.finished.as_ref().map(|sweep| sweep.0))
     }
 
     /// `unknown` is `None` if the sweep has skipped a record. The next request then starts another.
@@ -50,4 +52,14 @@ impl ErasureSweeps {
             .flat_map(|segments| segments.range(range));
         Some(segments.take(MAX_LOST_PROJECTION_COUNT).copied().collect())
     }
+}
+
+#[test]
+fn later_sweep_replaces_the_result_of_the_same_cause() {
+    let (mut sweeps, cause) = (ErasureSweeps::default(), SweepCause::default());
+    assert_eq!(sweeps.get_current_cause(), None);
+    assert!(sweeps.request_sweep(Some(cause)));
+    sweeps.record_sweep(cause, Some(UnknownSegments::new()));
+    assert!(!sweeps.request_sweep(Some(cause)));
+    assert_eq!(sweeps.get_current_cause(), Some(cause));
 }

@@ -90,8 +90,8 @@ pub async fn sweep_orphans(
     batch_delay: Duration,
 ) -> Result<u64, MaintenanceError> {
     let (state, started_at) = (&context.checkpointer.state, SystemTime::now());
-    let requested_cause = context.erasure_sweeps.lock().get_requested_cause();
-    let erasure_cause = requested_cause.filter(|_| scope == SweepScope::AllRecords);
+    let current_cause = context.erasure_sweeps.lock().get_current_cause();
+    let erasure_cause = current_cause.filter(|_| scope == SweepScope::AllRecords);
     let mut sweep = Sweep {
         context,
         batch_delay,

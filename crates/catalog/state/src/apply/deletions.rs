@@ -7,7 +7,7 @@ use crate::records::{BucketRecord, ObjectRecord};
 use coravel_protocol::command::Precondition;
 use coravel_protocol::ticket::TicketTime;
 use coravel_protocol::versions::{Deletion, DeletionOutcome, VersionName, VersionOutcome};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The accepted deletions of one key.
 #[derive(Default)]
@@ -19,6 +19,22 @@ struct KeyDeletions<'a> {
     deletes_key: bool,
 }
 
+/// Returns the keys with a locked version, and marks their other deletions as skipped.
+fn skip_locked_keys<'a>(
+    deletions: &'a [Deletion],
+    outcomes: &mut [DeletionOutcome],
+) -> BTreeSet<&'a String> {
+    let pairs = deletions.iter().zip(&*outcomes);
+    let locked = pairs.filter(|(_, outcome)| **outcome == DeletionOutcome::Locked);
+    let locked_keys = BTreeSet::from_iter(locked.map(|(deletion, _)| &deletion.key));
+    for (deletion, outcome) in deletions.iter().zip(outcomes) {
+        if locked_keys.contains(&deletion.key) && *outcome != DeletionOutcome::Locked {
+            *outcome = DeletionOutcome::PreconditionFailed;
+        }
+    }
+    locked_keys
+}
+
 impl ApplyTransaction {
     pub(super) fn delete_versions(
         &mut self,
@@ -26,11 +42,35 @@ impl ApplyTransaction {
         bucket: &str,
         deletions: &[Deletion],
     ) -> RequestResult<VersionOutcome> {
+        self.run_deletions(request, bucket, deletions, false)
+    }
+
+    /// Like `delete_versions`, but leaves each key whole for which a lock prevents a deletion.
+    pub(super) fn delete_unlocked_keys(
+        &mut self,
+        request: &Request,
+        bucket: &str,
+        deletions: &[Deletion],
+    ) -> RequestResult<VersionOutcome> {
+        self.run_deletions(request, bucket, deletions, true)
+    }
+
+    fn run_deletions(
+        &mut self,
+        request: &Request,
+        bucket: &str,
+        deletions: &[Deletion],
+        keeps_locked_keys: bool,
+    ) -> RequestResult<VersionOutcome> {
         let bucket = self.require_bucket(request, bucket)?;
         let (mut keys, mut outcomes) = (BTreeMap::new(), Vec::new());
         for deletion in deletions {
             let accepted = keys.entry(&deletion.key).or_default();
             outcomes.push(self.check_deletion(request, bucket, deletion, accepted)?);
+        }
+        if keeps_locked_keys {
+            let locked_keys = skip_locked_keys(deletions, &mut outcomes);
+            keys.retain(|key, _| !locked_keys.contains(key));
         }
         for (key, accepted) in keys {
             self.apply_deletions(request, &bucket, key, accepted)?;

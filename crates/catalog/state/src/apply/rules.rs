@@ -67,6 +67,8 @@ pub(super) struct ApplyRules {
     pub dates_expired_leases: bool,
     /// The row of a dead segment is trimmed only if the segment is dead without it.
     pub keeps_dead_rows_of_expired_leases: bool,
+    /// A removal is not trimmed while nodes keep one of its segments for salvage.
+    pub keeps_removals_of_unknown_segments: bool,
     /// In a bucket with versioning, a version is dated a millisecond or more after its predecessor.
     pub separates_version_dates: bool,
     /// The position of a promoted version stays after its removal, while its key has a version.
@@ -121,6 +123,7 @@ impl ApplyRules {
             fixes_maintenance_offset: level >= FeatureLevel::GUARDED_ERASURE,
             dates_expired_leases: level >= FeatureLevel::GUARDED_ERASURE,
             keeps_dead_rows_of_expired_leases: level >= FeatureLevel::GUARDED_ERASURE,
+            keeps_removals_of_unknown_segments: level >= FeatureLevel::GUARDED_ERASURE,
             separates_version_dates: level >= FeatureLevel::GUARDED_ERASURE,
             keeps_removed_positions: level >= FeatureLevel::GUARDED_ERASURE,
             records_shared_seconds: level >= FeatureLevel::GUARDED_ERASURE,

@@ -115,7 +115,18 @@ impl ApplyTransaction {
             VersionOperation::ChangeBucket { bucket, change } => {
                 self.change_bucket(request, bucket, change)?;
             }
-            VersionOperation::DeleteVersions { bucket, deletions } => {
+            VersionOperation::DeleteVersions {
+                bucket,
+                deletions,
+                keeps_locked_keys: Some(true),
+            } => {
+                return self
+                    .delete_unlocked_keys(request, bucket, deletions)
+                    .map(Some);
+            }
+            VersionOperation::DeleteVersions {
+                bucket, deletions, ..
+            } => {
                 return self.delete_versions(request, bucket, deletions).map(Some);
             }
             VersionOperation::Expire {

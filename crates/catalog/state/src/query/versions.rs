@@ -143,6 +143,8 @@ impl ListedRecord for ObjectRecord {
             position: fields.position,
             history: fields.history,
             lock: self.build_state().lock,
+            // `list_versions` converts it from the catalog's time.
+            retention_end_unix_ms: fields.retention.map(|record| record.expires_unix_ms),
             tags_revision: self.tags_start,
             sealed_tags: self.sealed_tags,
             summary: self.summary,
@@ -162,7 +164,15 @@ impl View {
             _ => None,
         };
         let scan_rows = |start: &Key, end: &Key| self.scan_versions(start, end);
-        Ok(self.list_keys(VERSIONS, scan_rows, bucket, &query.range, start)?)
+        let mut page: ListPage<VersionEntry> =
+            self.list_keys(VERSIONS, scan_rows, bucket, &query.range, start)?;
+        let offset_ms = self.state.header.wall_clock_offset_ms.unwrap_or(0);
+        for entry in &mut page.entries {
+            let end_unix_ms = entry.retention_end_unix_ms;
+            entry.retention_end_unix_ms =
+                end_unix_ms.map(|end| end.saturating_add_signed(offset_ms));
+        }
+        Ok(page)
     }
 
     pub(super) fn list_key_periods(

@@ -7,8 +7,9 @@ use coravel_catalog_controller::{Monitor, MonitorConfig};
 use coravel_catalog_state::InternalCommand;
 use coravel_protocol::command::*;
 use coravel_protocol::erasure::*;
+use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::query::*;
-use coravel_protocol::versions::BucketChange;
+use coravel_protocol::versions::*;
 use coravel_types::*;
 use std::time::Instant;
 
@@ -443,4 +444,87 @@ fn removal_of_a_last_version_frees_its_key_and_outlives_its_period() {
         catalog.run_cleanup(4 * DAY_MS);
     }
     assert_eq!(catalog.list_removed_segments(""), []);
+}
+
+#[test]
+fn lock_that_follows_the_inventory_keeps_its_key_whole() {
+    let mut catalog = VersionHarness::with_level(FeatureLevel::GUARDED_ERASURE);
+    catalog.set_versioning(true).unwrap();
+    catalog
+        .change_bucket(BucketChange::SetObjectLock(None))
+        .unwrap();
+    let versions = ["a", "a", "a", "b"].map(|key| (key, catalog.put_version(key)));
+    let hold = VersionChange::SetLegalHold { is_on: true };
+    catalog
+        .change_version("a", Some(versions[1].1), hold)
+        .unwrap();
+    let operation = VersionOperation::DeleteVersions {
+        bucket: BUCKET.into(),
+        deletions: versions
+            .map(|(key, name)| build_deletion(key, Some(name)))
+            .into(),
+        keeps_locked_keys: Some(true),
+    };
+    let outcome = catalog.apply_operation(Operation::Versions(operation));
+    use DeletionOutcome::{Deleted, Locked, PreconditionFailed};
+    let expected = [PreconditionFailed, Locked, PreconditionFailed, Deleted];
+    assert_eq!(outcome.unwrap().deletions, expected);
+    let keys = catalog
+        .list_all_versions(10)
+        .into_iter()
+        .map(|entry| entry.key);
+    assert_eq!(Vec::from_iter(keys), ["a"; 3]);
+}
+
+#[test]
+fn listing_has_the_end_of_a_retention_that_an_outage_has_extended() {
+    let mut catalog = VersionHarness::with_object_lock();
+    let until_unix_ms = catalog.date_unix_ms + DAY_MS;
+    let retention = Retention {
+        mode: RetentionMode::Compliance,
+        until_unix_ms,
+    };
+    let lock = VersionLock {
+        retention: Some(retention),
+        legal_hold: None,
+    };
+    catalog.put_locked("a", Some(lock)).unwrap();
+    let outage_ms = 5000;
+    let branch = Branch {
+        id: BranchId(2),
+        started_unix_ms: catalog.date_unix_ms + outage_ms,
+    };
+    let command = InternalCommand::StartBranch(branch);
+    catalog.harness.apply_internal(command).unwrap();
+    let end_unix_ms = catalog.list_all_versions(10)[0].retention_end_unix_ms;
+    assert_eq!(end_unix_ms, Some(until_unix_ms + outage_ms));
+}
+
+#[test]
+fn removal_of_a_part_that_is_kept_for_salvage_stays_until_its_erasure() {
+    let mut catalog = VersionHarness::with_level(FeatureLevel::GUARDED_ERASURE);
+    let (upload, part) = (UploadId([1; 16]), (1, catalog.harness.build_object(&[0])));
+    for operation in [
+        build_create_upload("a", upload),
+        build_put_part("a", upload, &part),
+    ] {
+        catalog.apply_operation(operation).unwrap();
+    }
+    catalog
+        .harness
+        .restore_backup(&catalog.harness.export_snapshot(), 7);
+    catalog.harness.writer = catalog.harness.catalog.open_lease(GATEWAY);
+    let name = build_name("a");
+    catalog
+        .apply_operation(Operation::AbortUpload { name, upload })
+        .unwrap();
+    catalog.run_cleanup(10 * DAY_MS);
+    let segments = [get_first_segment(&part.1)];
+    assert_eq!(catalog.list_removed_segments("a"), segments);
+
+    let erasure = catalog.submit_request(&segments);
+    catalog.approve_request(Identity::Admin, erasure).unwrap();
+    catalog.run_cleanup(0);
+    catalog.run_cleanup(10 * DAY_MS);
+    assert_eq!(catalog.list_removed_segments("a"), []);
 }

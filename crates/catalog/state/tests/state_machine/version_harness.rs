@@ -157,7 +157,11 @@ impl VersionHarness {
 
     pub fn delete_versions(&mut self, deletions: Vec<Deletion>) -> Result<VersionOutcome, Refusal> {
         let bucket = BUCKET.into();
-        let operation = VersionOperation::DeleteVersions { bucket, deletions };
+        let operation = VersionOperation::DeleteVersions {
+            bucket,
+            deletions,
+            keeps_locked_keys: None,
+        };
         self.apply_operation(Operation::Versions(operation))
     }
 

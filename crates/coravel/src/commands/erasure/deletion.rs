@@ -8,6 +8,7 @@ use coravel_client::{
 use coravel_s3::{AuditedAction, CommandAudit};
 use coravel_types::MAX_DELETED_KEY_COUNT;
 use serde::Serialize;
+use std::collections::BTreeSet;
 
 #[derive(Clone, Copy, Default, Serialize)]
 pub struct DeletionCounts {
@@ -31,6 +32,12 @@ pub fn count_deletions(inventory: &Inventory) -> DeletionCounts {
         counts.upload_count += contents.uploads.len() as u64;
     }
     counts
+}
+
+struct BatchResult {
+    /// The keys that a lock has protected since the inventory.
+    locked_keys: BTreeSet<String>,
+    deleted_count: u64,
 }
 
 pub struct Deleter<'a> {
@@ -88,28 +95,34 @@ impl Deleter<'_> {
         Ok(aborted_count)
     }
 
-    /// Removes each key's versions oldest first, so an interruption makes no older one current.
+    /// Removes each key's versions oldest first, so an interruption makes no older one current. They
+    /// share a batch if they fit, so that a lock which is set meanwhile keeps all of them.
     async fn delete_versions(&self, inventory: &Inventory) -> Result<u64> {
-        let mut deletions = list_unlocked_keys(inventory).flat_map(|(key, contents)| {
-            contents.versions.iter().map(|&version| Deletion {
-                key: key.clone(),
-                version: Some(version),
-                precondition: Precondition::None,
-                bypasses_governance: false,
-            })
-        });
-        let mut deleted_count = 0;
-        loop {
-            let batch = Vec::from_iter(deletions.by_ref().take(MAX_DELETED_KEY_COUNT));
-            if batch.is_empty() {
-                return Ok(deleted_count);
+        let (mut batch, mut deleted_count) = (Vec::new(), 0);
+        for (key, contents) in list_unlocked_keys(inventory) {
+            for versions in contents.versions.chunks(MAX_DELETED_KEY_COUNT) {
+                if batch.len() + versions.len() > MAX_DELETED_KEY_COUNT {
+                    let result = self.delete_batch(std::mem::take(&mut batch)).await?;
+                    deleted_count += result.deleted_count;
+                    if result.locked_keys.contains(key) {
+                        break;
+                    }
+                }
+                batch.extend(versions.iter().map(|&version| Deletion {
+                    key: key.clone(),
+                    version: Some(version),
+                    precondition: Precondition::None,
+                    bypasses_governance: false,
+                }));
             }
-            deleted_count += self.delete_batch(batch).await?;
         }
+        if !batch.is_empty() {
+            deleted_count += self.delete_batch(batch).await?.deleted_count;
+        }
+        Ok(deleted_count)
     }
 
-    /// Returns the number of versions that no lock has protected meanwhile.
-    async fn delete_batch(&self, batch: Vec<Deletion>) -> Result<u64> {
+    async fn delete_batch(&self, batch: Vec<Deletion>) -> Result<BatchResult> {
         let format_deletion = |entry: &Deletion| {
             (
                 entry.key.clone(),
@@ -119,15 +132,21 @@ impl Deleter<'_> {
         let action =
             self.build_action("EraseVersions", batch.iter().map(format_deletion).collect());
         let delete = |mut action: AuditedAction| async move {
-            let result = self.client.delete_versions(self.bucket, batch).await;
-            if let Ok(outcome) = &result {
-                let mut outcomes = outcome.deletions.iter();
-                action
-                    .keys
-                    .retain(|_| outcomes.next() != Some(&DeletionOutcome::Locked));
-            }
-            let deleted_count = action.keys.len() as u64;
-            (action, result.map(|_| deleted_count))
+            let result = self.client.erase_versions(self.bucket, batch).await;
+            let result = result.map(|outcome| {
+                let mut outcomes = outcome.deletions.into_iter();
+                let skipped = action.keys.extract_if(.., |_| {
+                    matches!(
+                        outcomes.next(),
+                        Some(DeletionOutcome::Locked | DeletionOutcome::PreconditionFailed)
+                    )
+                });
+                BatchResult {
+                    locked_keys: skipped.map(|(key, _)| key).collect(),
+                    deleted_count: action.keys.len() as u64,
+                }
+            });
+            (action, result)
         };
         Ok(self.audit.run_action(action, delete).await??)
     }

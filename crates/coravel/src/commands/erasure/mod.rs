@@ -5,6 +5,7 @@ mod collector;
 mod confirmation;
 mod deletion;
 mod report;
+mod selection_check;
 
 pub use approval::ApprovalCommand;
 pub use confirmation::confirm_locks;
@@ -14,16 +15,16 @@ use super::gateway::GatewayArguments;
 use super::key_file::read_key_file;
 use crate::terminal::print_line;
 use crate::timestamp::format_unix_seconds;
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use collector::ReceiptCollector;
-use coravel_client::{Client, ErasureSelection, Inventory, KeyFilter, Outstanding};
+use coravel_client::{Client, ErasureReceipt, ErasureSelection, Inventory, KeyFilter, Outstanding};
 use coravel_s3::{AuditedAction, CommandAudit};
 use coravel_types::MAX_OBJECT_KEY_SIZE;
 use deletion::{Deleter, DeletionCounts};
 use report::{NOT_COVERED, PlanReport, ReceiptReport, list_unmatched};
+use selection_check::SelectionCheck;
 use serde::Serialize;
-use std::collections::BTreeSet;
 use std::fmt::{self, Display};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -48,6 +49,9 @@ pub struct EraseArguments {
     /// Delete no version or upload, and only collect the receipt of an earlier run
     #[arg(long)]
     receipt_only: bool,
+    /// Accept a name of which the catalog has no record any more, and a key that has other keys under it
+    #[arg(long)]
+    exact_names: bool,
     /// Ask the Trust to end the grace period
     #[arg(long)]
     immediate: bool,
@@ -88,12 +92,6 @@ fn build_action(operation: &'static str, selection: &ErasureSelection) -> Audite
             .extend(keys.iter().map(|key| (key.clone(), None))),
     }
     action
-}
-
-/// Returns whether `name` ends with '/', while `keys` has no key under it.
-fn is_bare_prefix(name: &String, keys: &BTreeSet<String>) -> bool {
-    let next_key = keys.range::<String, _>(name..).nth(1);
-    name.ends_with('/') && !next_key.is_some_and(|key| key.starts_with(name))
 }
 
 fn check_lost_locks(inventory: &Inventory) -> Result<()> {
@@ -165,31 +163,21 @@ impl EraseArguments {
         Ok(print_line(report)?)
     }
 
-    /// A typing error must not pass for an erasure. A later receipt finds no record either.
-    fn check_selection(
-        &self,
-        selection: &ErasureSelection,
-        inventory: &Inventory,
-        known_keys: &BTreeSet<String>,
-    ) -> Result<()> {
-        let bucket = &selection.bucket;
-        ensure!(
-            inventory.has_bucket || !known_keys.is_empty(),
-            "bucket {bucket:?} does not exist, and no deleted bucket of that name has a record of these keys"
-        );
-        let unmatched = list_unmatched(&selection.filter, known_keys);
-        let unmatched_count = unmatched.len();
-        ensure!(
-            self.receipt_only || unmatched_count == 0,
-            "{unmatched_count} of the selected names match nothing: correct them, add --prefix for the keys \
-             under a name, or use --receipt-only if their data was deleted earlier"
-        );
-        if let KeyFilter::Keys(keys) = &selection.filter
-            && let Some(name) = unmatched.iter().find(|name| is_bare_prefix(name, keys))
-        {
-            bail!("{name:?} ends with '/' and matches nothing: add --prefix for the keys under it");
+    fn build_check<'a>(
+        &'a self,
+        client: &'a Client,
+        selection: &'a ErasureSelection,
+    ) -> SelectionCheck<'a> {
+        SelectionCheck {
+            client,
+            selection,
+            key_start: if self.keys_from.is_some() {
+                &self.location.1
+            } else {
+                ""
+            },
+            has_exact_names: self.exact_names,
         }
-        Ok(())
     }
 
     async fn print_plan(&self, client: &Client, selection: &ErasureSelection) -> Result<()> {
@@ -198,7 +186,16 @@ impl EraseArguments {
         let known_keys = inventory.keys.keys().cloned().collect();
         let unmatched = list_unmatched(&selection.filter, &known_keys);
         self.print_report(&PlanReport::new(&selection.bucket, &inventory, unmatched))?;
-        self.check_selection(selection, &inventory, &known_keys)?;
+        let (check, receipt) = (
+            self.build_check(client, selection),
+            ErasureReceipt::default(),
+        );
+        if let Some(reason) = check
+            .find_problem(&inventory, &known_keys, &receipt)
+            .await?
+        {
+            bail!(reason);
+        }
         check_locks(&inventory)
     }
 
@@ -253,26 +250,15 @@ impl EraseArguments {
         let (start_unix_ms, mut receipt) = collector
             .wait_for_receipt(self.wait.unwrap_or_default())
             .await?;
-        let mut selection_result =
-            self.check_selection(selection, &inventory, &collector.known_keys);
         let unmatched = list_unmatched(&selection.filter, &collector.known_keys);
-        if selection_result.is_ok()
-            && !self.prefix
-            && !unmatched.is_empty()
-            && let Some(key) = client
-                .find_unselected_child(selection, &unmatched.iter().cloned().collect(), &receipt)
-                .await?
-        {
-            selection_result = Err(anyhow!(
-                "a selected name matches nothing, but {key:?} is under it: append '/' and add --prefix"
-            ));
-        }
-        if let Err(error) = &selection_result {
-            let reason = error.to_string();
-            receipt
-                .outstanding
-                .push(Outstanding::UnmatchedName { reason });
-        }
+        let problem = self
+            .build_check(client, selection)
+            .find_problem(&inventory, &collector.known_keys, &receipt)
+            .await?;
+        let unmatched_name = problem
+            .clone()
+            .map(|reason| Outstanding::UnmatchedName { reason });
+        receipt.outstanding.extend(unmatched_name);
         let is_complete = receipt.outstanding.is_empty();
         let is_pending = receipt
             .outstanding
@@ -288,7 +274,9 @@ impl EraseArguments {
             receipt,
             not_covered: NOT_COVERED,
         })?;
-        selection_result?;
+        if let Some(reason) = problem {
+            bail!(reason);
+        }
         check_locks(&inventory)?;
         ensure!(
             is_pending,

@@ -17,7 +17,7 @@ pub const NOT_COVERED: &[&str] = &[
     "The catalog's log, backups and archives keep the keys, sizes, dates and sealed metadata, but no content.",
     "The gateways' audit logs keep the keys.",
     "Other gateways remove the content from their caches by themselves while they run, and are not asked.",
-    "Copies under other keys stay. An upload that never committed is removed by itself, and is not checked.",
+    "Copies under other keys stay. An upload that never committed is listed only if the catalog may have lost its commit; any other is removed by itself.",
     "After a catalog restore, a lost write stays if too few nodes have it to decode it.",
     "A node cannot overwrite snapshots, replaced disks, or old blocks of an SSD or a copy-on-write file system.",
 ];
@@ -139,12 +139,12 @@ fn describe_outstanding(item: &Outstanding) -> String {
             format!("{segment_count} segments are in their grace period, and can be salvaged")
         }
         Outstanding::KeptForSalvage { segment_count } => format!(
-            "{segment_count} segments from before a restore or a rollback of the catalog are kept for salvage; \
-             only --immediate erases them"
+            "{segment_count} segments whose commits the catalog may have lost, in a restore, a rollback or an \
+             election beside a stopped gateway, are kept for salvage; only --immediate erases them"
         ),
         Outstanding::UnknownLock { segment_count } => format!(
-            "{segment_count} segments from before a restore or a rollback of the catalog are not erased: the \
-             bucket has Object Lock or no longer exists, so they may have a retention or a legal hold"
+            "{segment_count} segments whose commits the catalog may have lost are not erased: the bucket \
+             has or may have had Object Lock, so they may have a retention or a legal hold"
         ),
         Outstanding::DeletedBeforeUpgrade => {
             "data that was deleted before `coravel upgrade finalize` is in \
@@ -159,8 +159,8 @@ fn describe_outstanding(item: &Outstanding) -> String {
             )
         }
         Outstanding::LeaseBeforeRollback => {
-            "a gateway has an upload lease from before a rollback of the \
-             catalog, so its lost writes cannot be listed yet"
+            "a gateway has an upload lease from before an election or a rollback of the \
+             catalog, so the writes that it may have lost cannot be listed yet"
                 .to_owned()
         }
         Outstanding::UnidentifiedWrites { segment_count } => format!(

@@ -61,16 +61,21 @@ pub struct LockedVersion {
 }
 
 impl LockedVersion {
-    /// Returns `None` unless a lock is in force by the wall clock. The catalog checks it again.
+    /// Returns `None` unless a lock is in force by the wall clock. A retention whose date has passed
+    /// holds until its duration has elapsed too. The catalog checks both again.
     fn from_listing(version: &ListedVersion) -> Option<Self> {
         let now_unix_ms = read_wall_clock_ms();
-        let retention = version
-            .lock
-            .retention
-            .filter(|retention| retention.until_unix_ms > now_unix_ms);
-        (version.locked_until_unix_ms > now_unix_ms).then(|| Self {
+        let retention = version.lock.retention.map(|mut retention| {
+            if retention.until_unix_ms <= now_unix_ms {
+                retention.until_unix_ms = version.retention_end_unix_ms.unwrap_or(0);
+            }
+            retention
+        });
+        let retention = retention.filter(|retention| retention.until_unix_ms > now_unix_ms);
+        let has_legal_hold = version.lock.legal_hold == Some(true);
+        (has_legal_hold || retention.is_some()).then(|| Self {
             version_id: version.name.to_string(),
-            has_legal_hold: version.lock.legal_hold == Some(true),
+            has_legal_hold,
             retention: retention.map(|retention| match retention.mode {
                 RetentionMode::Compliance => ("COMPLIANCE", retention.until_unix_ms),
                 RetentionMode::Governance => ("GOVERNANCE", retention.until_unix_ms),
@@ -99,14 +104,14 @@ impl Inventory {
     }
 }
 
-/// Returns whether `key` continues one of `names` with '/'.
+/// Returns whether `key` is under one of `names`, which may end with '/'.
 fn is_child_key(key: &str, names: &BTreeSet<String>) -> bool {
     key.match_indices('/')
-        .any(|(index, _)| names.contains(&key[..index]))
+        .any(|(index, _)| names.contains(&key[..index]) || names.contains(&key[..=index]))
 }
 
 impl KeyFilter {
-    /// Returns whether `key` continues a selected key with '/'.
+    /// Returns whether `key` is under a selected key.
     pub(super) fn has_parent_of(&self, key: &str) -> bool {
         matches!(self, Self::Keys(keys) if is_child_key(key, keys))
     }
@@ -157,14 +162,17 @@ impl Client {
         })
     }
 
-    /// Returns a key outside of `selection` that continues one of `names` with '/', and has a
-    /// version, an upload, a removal, or a lost write in `receipt`.
+    /// Returns a key outside of `selection` that is under one of `names`, and has a version, an
+    /// upload, a removal, or a lost write in `receipt`.
     pub async fn find_unselected_child(
         &self,
         selection: &ErasureSelection,
         names: &BTreeSet<String>,
         receipt: &ErasureReceipt,
     ) -> Result<Option<String>> {
+        if names.is_empty() {
+            return Ok(None);
+        }
         let is_child = |key: &str| !selection.filter.matches_key(key) && is_child_key(key, names);
         if let Some(key) = receipt.lost_child_keys.iter().find(|key| is_child(key)) {
             return Ok(Some(key.clone()));
@@ -175,8 +183,9 @@ impl Client {
             return Ok(Some(key));
         }
         let names = names.iter().filter(|name| name.len() < MAX_OBJECT_KEY_SIZE);
-        let mut listings = stream::iter(names)
-            .map(|name| async move { self.list_contents(bucket, &format!("{name}/"), false).await })
+        let prefixes = names.map(|name| format!("{}/", name.strip_suffix('/').unwrap_or(name)));
+        let mut listings = stream::iter(BTreeSet::from_iter(prefixes))
+            .map(|prefix| async move { self.list_contents(bucket, &prefix, false).await })
             .buffered(MAX_CONCURRENT_QUERIES);
         while let Some(listing) = listings.next().await {
             let keys = match listing {

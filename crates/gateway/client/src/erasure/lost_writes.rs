@@ -19,7 +19,7 @@ pub(super) type Holders = BTreeMap<SegmentId, Vec<(SlotNode, Option<Geometry>)>>
 pub(super) struct LostWrites {
     /// The segments of the selected keys.
     pub selected: Vec<(String, SegmentId)>,
-    /// The unselected keys that continue a selected one with '/'.
+    /// The unselected keys that are under a selected one.
     pub child_keys: BTreeSet<String>,
     /// Segments in four slots or more whose record did not decode.
     pub unreadable_count: u64,

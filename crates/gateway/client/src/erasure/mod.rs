@@ -18,7 +18,8 @@ use coravel_protocol::erasure::{
 };
 use coravel_protocol::lock_digests::LOCK_DIGEST_LEVEL;
 use coravel_protocol::query::{GetRemovalCoverage, GetVerdicts, ListErasureRequests, Verdict};
-use coravel_types::{ErasureId, SegmentId};
+use coravel_protocol::versions::{Deletion, VersionOperation, VersionOutcome};
+use coravel_types::{ErasureId, FeatureLevel, SegmentId};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -73,6 +74,23 @@ impl Client {
             upload_count,
         };
         self.run_erasure_command(command).await
+    }
+
+    /// Like `delete_versions`, but leaves each key whole for which a lock prevents a deletion. Below
+    /// feature level 10 it skips only the locked versions.
+    pub async fn erase_versions(
+        &self,
+        bucket: &str,
+        deletions: Vec<Deletion>,
+    ) -> Result<VersionOutcome> {
+        let level = self.refresh_map().await?.membership.feature_level;
+        let expected_count = deletions.len();
+        let operation = VersionOperation::DeleteVersions {
+            bucket: bucket.into(),
+            deletions,
+            keeps_locked_keys: (level >= FeatureLevel::GUARDED_ERASURE).then_some(true),
+        };
+        self.run_deletions(operation, expected_count).await
     }
 
     /// Returns one verdict for each of `segments`.

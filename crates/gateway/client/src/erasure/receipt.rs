@@ -35,7 +35,7 @@ pub struct ErasureReceipt {
     /// The segments of the selected keys that nodes keep for salvage, each with its key.
     #[serde(skip)]
     pub(super) lost_segments: Vec<(String, SegmentId)>,
-    /// The unselected keys that have such segments, and continue a selected key with '/'.
+    /// The unselected keys that have such segments, and are under a selected key.
     #[serde(skip)]
     pub(super) lost_child_keys: BTreeSet<String>,
 }
@@ -57,7 +57,8 @@ pub enum Outstanding {
     GracePeriod {
         segment_count: u64,
     },
-    /// Writes whose commits a restore or a rollback of the catalog has lost, and parts from before it.
+    /// Writes whose commits a restore or a rollback of the catalog has lost or may have lost, and parts
+    /// from before it.
     KeptForSalvage {
         segment_count: u64,
     },
@@ -71,7 +72,8 @@ pub enum Outstanding {
         node: String,
         reason: String,
     },
-    /// A gateway still has a lease from before a rollback, which hides its lost writes.
+    /// A gateway still has a lease from before a rollback, or before an election that it has not
+    /// confirmed, which hides its lost writes.
     LeaseBeforeRollback,
     /// Lost writes of the hospital whose keys cannot be read.
     UnidentifiedWrites {

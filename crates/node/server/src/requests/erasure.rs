@@ -118,20 +118,25 @@ async fn find_sweep_result(
     after: Option<SegmentId>,
 ) -> Option<Vec<SegmentId>> {
     let is_overdue = !has_recent_full_sweep(context);
-    let segments = {
+    let list_segments = || {
+        cause.map_or(Some(Vec::new()), |cause| {
+            let sweeps = context.erasure_sweeps.lock();
+            sweeps.list_unknown_segments(cause, hospital, after)
+        })
+    };
+    {
         let mut sweeps = context.erasure_sweeps.lock();
         if sweeps.request_sweep(cause) || (is_overdue && !sweeps.is_running) {
             context.wakeups.sweep.notify_one();
         }
-        cause.map_or(Some(Vec::new()), |cause| {
-            sweeps.list_unknown_segments(cause, hospital, after)
-        })?
-    };
+    }
+    list_segments()?;
     let wait_for_sweep = async {
         while !has_recent_full_sweep(context) {
             sleep(SWEEP_POLL_INTERVAL).await;
         }
     };
     timeout(SWEEP_TIMEOUT, wait_for_sweep).await.ok()?;
-    Some(segments)
+    // That sweep has replaced the list.
+    list_segments()
 }
