@@ -37,3 +37,37 @@ came first and hid A at every later time.
 | Remove such markers | A restore to the time of a marker would need its period, which is kept for only 30 days |
 | Omit them | A tool that empties a bucket in one pass would leave them |
 | **List them a millisecond before A** | Chosen. Only that date of a noncurrent marker is false, and HEAD has the true one. rclone merges each page by itself, so the gateway needs no state |
+
+## One date per version
+
+Concurrent writes of a key can commit in one millisecond, and rclone names old versions by their dates. From feature level 10, a version in a bucket with
+versioning is dated a millisecond after its predecessor. That never advances the second: `Date` promises that no absent version is earlier, and a key with over
+1,000 writes a second would run ahead without bound. So the versions of a second's last millisecond can still share it.
+
+## Dates that confirm nothing
+
+A date condition assumes that the catalog knows every version that the client may have seen. That fails after a restore or a rollback, and in a bucket that
+replaces one with other stored keys. `query/ambiguous_dates.rs` decides all three at the lookup.
+
+| Option after a loss | Verdict |
+|---|---|
+| Date all versions again | Rewrites every row, restarts every lifecycle age, and makes every mirror copy everything |
+| Refuse only dates after the last surviving commit | Exact, but needs a list of all losses, which old levels lack |
+| **Refuse dates between the version's and the last loss** | Chosen. It needs no new state, and the last loss covers all earlier ones. A client that sends `Last-Modified` keeps its 304. One that sends the time of its download downloads once more |
+
+Two bounds need level 10. A lost version may share the second of the last surviving mutation, so each branch stores that second. And the first attempt ended the
+range at the restore command, although the old catalog can serve until the restored one has fenced it. A rollback counts only once a gateway has reported it, and
+only for that hospital.
+
+## Check at the commit
+
+A search for other conditions that a gateway or a command checked before its commit:
+
+| Condition | Result |
+|---|---|
+| Versioning is enabled, for a restore's marker | [Bug 1260](bugs/bug-1260-restore-replaces-null-versions.md) |
+| The existing bucket has the options of a creation | [Bug 1265](bugs/bug-1265-creation-reports-absent-bucket.md) |
+| The bucket that a write key deletes is plain | [Bug 1266](bugs/bug-1266-write-key-deletes-sealed-successor.md) |
+| A queued write is meant for this bucket | [Bug 1267](bugs/bug-1267-queued-write-reaches-next-bucket.md) |
+| The bucket has Object Lock; a version or its tags are unchanged; a setting's revision; a lifecycle rule's conditions | Already checked at the commit |
+| The bucket exists and the quota has room, before a large upload | Only early refusals; the catalog checks both again |

@@ -1,8 +1,11 @@
 """A key without the configure right cannot remove a configuration by deleting its bucket."""
 
+import contextlib
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from botocore.exceptions import ClientError
 
 from cluster import BINARY, OLDEST_BINARY, expect_error, start_cluster
 from samples import set_versioning
@@ -80,3 +83,25 @@ def test_write_key_cannot_replace_a_sealed_bucket_with_a_plain_one(seals_new_buc
             with expect_error("AccessDenied"):
                 writer.delete_bucket(Bucket="scans")
         assert s3.head_bucket(Bucket="scans")["BucketLocationName"] == "sealed-names"
+
+
+def test_creation_beside_a_deletion_does_not_report_an_absent_bucket(cluster, bucket):
+    s3, codes = cluster.create_client(retries={"total_max_attempts": 1}), set()
+
+    def create_repeatedly():
+        for _ in range(200):
+            try:
+                s3.create_bucket(Bucket=bucket, CreateBucketConfiguration={"LocationConstraint": "plain-names"})
+                codes.add("OK")
+            except ClientError as error:
+                codes.add(error.response["Error"]["Code"])
+
+    with ThreadPoolExecutor(2) as pool:
+        creations = [pool.submit(create_repeatedly) for _ in range(2)]
+        while not all(creation.done() for creation in creations):
+            with contextlib.suppress(ClientError):
+                s3.delete_bucket(Bucket=bucket)
+    for creation in creations:
+        creation.result()
+    assert "OK" in codes
+    assert "NoSuchBucket" not in codes

@@ -7,8 +7,9 @@ from pathlib import Path
 import pytest
 
 from clients import run_mc, run_rclone, run_s3api
-from cluster import wait_until
+from cluster import expect_error, start_cluster, wait_until
 from samples import put_version, read_object, read_time
+from test_status_after_restore import restore_catalog
 
 
 @pytest.fixture
@@ -37,7 +38,7 @@ def test_listed_date_selects_its_version(cluster, s3, versioned_bucket, restore_
 def test_last_modified_selects_its_version(s3, versioned_bucket, restore_bucket):
     put_version(s3, versioned_bucket, "k", b"final")
     date = s3.head_object(Bucket=versioned_bucket, Key="k")["LastModified"]
-    wait_until(lambda: datetime.now(UTC) > date + timedelta(seconds=1.3), "the next second")
+    wait_for_later_second(date)
     put_version(s3, versioned_bucket, "k", b"damaged")
     restore_bucket(date.isoformat())
     assert read_object(s3, versioned_bucket, "k") == b"final"
@@ -96,3 +97,41 @@ def test_rclone_selects_a_version_that_a_restore_has_undone(s3, versioned_bucket
     damaged_time = read_time()
     restore_bucket(intact_time)
     assert download_files("--s3-version-at", damaged_time) == {"k": b"damaged"}
+
+
+def wait_for_later_second(date):
+    wait_until(lambda: datetime.now(UTC) > date + timedelta(seconds=1.3), "the next second")
+
+
+def test_listed_date_of_an_undeleted_version_satisfies_its_deletion(s3, versioned_bucket):
+    name = {"Bucket": versioned_bucket, "Key": "k"}
+    version_id = put_version(s3, versioned_bucket, "k")
+    wait_for_later_second(s3.head_object(**name)["LastModified"])
+    s3.delete_object(**name, VersionId=s3.delete_object(**name)["VersionId"])
+    date = s3.list_object_versions(Bucket=versioned_bucket)["Versions"][0]["LastModified"]
+    with expect_error("PreconditionFailed"):
+        s3.delete_object(**name, IfMatchLastModifiedTime=date)
+    s3.delete_object(**name, VersionId=version_id, IfMatchLastModifiedTime=date)
+
+
+def test_date_of_a_version_that_a_catalog_restore_has_lost_confirms_nothing():
+    with start_cluster("--set", "catalog.replication.lease_duration=6s") as cluster:
+        s3, bucket, backup_path = cluster.create_client(), cluster.create_bucket(), cluster.directory / "backup"
+        name = {"Bucket": bucket, "Key": "k"}
+        put_version(s3, bucket, "k", b"kept")
+        kept_date = s3.head_object(**name)["LastModified"]
+        wait_for_later_second(kept_date)
+        put_version(s3, bucket, "last write of the backup")
+        cluster.run_admin_command("catalog", "backup", "--output", backup_path)
+        put_version(s3, bucket, "k", b"lost")
+        lost_date = s3.head_object(**name)["LastModified"]
+        # A settled request, so that the nodes have a head that the backup lacks.
+        s3.delete_bucket(Bucket=cluster.create_bucket())
+        restore_catalog(cluster, backup_path)
+        s3 = cluster.create_client(retries={"total_max_attempts": 10})
+        assert read_object(s3, bucket, "k", IfModifiedSince=lost_date) == b"kept"
+        with expect_error("PreconditionFailed"):
+            s3.get_object(**name, IfUnmodifiedSince=lost_date, Range="bytes=2-")
+        for date in [kept_date, datetime.now(UTC) + timedelta(minutes=1)]:
+            with expect_error("304"):
+                s3.get_object(**name, IfModifiedSince=date)

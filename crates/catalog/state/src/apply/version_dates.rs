@@ -6,7 +6,7 @@ use super::{ApplyTransaction, Request};
 use crate::branches::MAX_BRANCH_COUNT;
 use crate::error::StateResult;
 use crate::keys::Key;
-use crate::query::ambiguous_dates::{BRANCH_SECONDS_ROW, HTTP_DATE_RESOLUTION_MS};
+use crate::query::ambiguous_dates::{HTTP_DATE_RESOLUTION_MS, LOSS_BOUNDS_ROW, LossBounds};
 use crate::records::{BucketRecord, ObjectRecord, VersionTimes};
 use coravel_types::ManifestSummary;
 
@@ -53,20 +53,35 @@ impl KeyChange<'_> {
 }
 
 impl ApplyTransaction {
+    fn edit_loss_bounds(&mut self, edit: impl FnOnce(&mut LossBounds)) -> StateResult<()> {
+        if !self.get_rules().records_shared_seconds {
+            return Ok(());
+        }
+        let mut bounds = self.tables.read_loss_bounds()?;
+        edit(&mut bounds);
+        let (table, key) = LOSS_BOUNDS_ROW;
+        self.tables.insert(table, &Key::from_integer(key), &bounds)
+    }
+
     /// Call it when a branch starts, which is where a restore or a rollback loses commits.
     pub(super) fn record_branch_second(&mut self) -> StateResult<()> {
-        let last_date_unix_ms = self.state.header.last_date_unix_ms;
-        let Some(unix_ms) = last_date_unix_ms.filter(|_| self.get_rules().records_shared_seconds)
-        else {
+        let Some(unix_ms) = self.state.header.last_date_unix_ms else {
             return Ok(());
         };
-        let mut seconds = self.tables.read_branch_seconds()?;
-        seconds.insert(unix_ms / HTTP_DATE_RESOLUTION_MS);
-        if seconds.len() > MAX_BRANCH_COUNT {
-            seconds.pop_first();
-        }
-        let (table, key) = BRANCH_SECONDS_ROW;
-        self.tables.insert(table, &Key::from_integer(key), &seconds)
+        self.edit_loss_bounds(|bounds| {
+            let seconds = &mut bounds.branch_seconds;
+            seconds.insert(unix_ms / HTTP_DATE_RESOLUTION_MS);
+            if seconds.len() > MAX_BRANCH_COUNT {
+                seconds.pop_first();
+            }
+        })
+    }
+
+    /// Call it when a restored catalog starts its first lease epoch. The old one may have served until then.
+    pub(super) fn record_fence_date(&mut self) -> StateResult<()> {
+        let offset_ms = self.state.header.wall_clock_offset_ms.unwrap_or(0);
+        let unix_ms = self.unix_ms.saturating_add_signed(offset_ms);
+        self.edit_loss_bounds(|bounds| bounds.fenced_unix_ms = Some(unix_ms))
     }
 
     /// Returns the `version_times` of the marker of `bucket`, which `request` deletes. A plain bucket

@@ -7,12 +7,24 @@ use crate::records::{BucketRecord, ObjectRecord};
 use crate::tables::{META, Table, Tables};
 use crate::view::View;
 use coravel_types::HospitalId;
+use minicbor::{Decode, Encode};
 use std::collections::BTreeSet;
 
 /// The resolution of `Last-Modified` and of the date conditions.
 pub(crate) const HTTP_DATE_RESOLUTION_MS: u64 = 1000;
-/// The second of the last mutation before each recent branch. Absent below feature level 10.
-pub(crate) const BRANCH_SECONDS_ROW: (Table<BTreeSet<u64>>, u8) = (META.with_value_type(), 60);
+/// Absent below feature level 10.
+pub(crate) const LOSS_BOUNDS_ROW: (Table<LossBounds>, u8) = (META.with_value_type(), 60);
+
+/// The dates at which a history that the catalog has lost may start and end.
+#[derive(Default, Encode, Decode)]
+pub(crate) struct LossBounds {
+    /// The second of the last mutation before each recent branch.
+    #[n(0)]
+    pub branch_seconds: BTreeSet<u64>,
+    /// The leader's wall clock when the lease of the last restore's predecessor had ended.
+    #[n(1)]
+    pub fenced_unix_ms: Option<u64>,
+}
 
 pub(super) struct AmbiguousDates {
     /// Whether such a version may have had the same `Last-Modified`.
@@ -31,8 +43,8 @@ impl BucketRecord {
 }
 
 impl Tables {
-    pub(crate) fn read_branch_seconds(&self) -> StateResult<BTreeSet<u64>> {
-        let (table, key) = BRANCH_SECONDS_ROW;
+    pub(crate) fn read_loss_bounds(&self) -> StateResult<LossBounds> {
+        let (table, key) = LOSS_BOUNDS_ROW;
         Ok(self
             .get(table, &Key::from_integer(key))?
             .unwrap_or_default())
@@ -46,23 +58,25 @@ impl View {
         bucket: &BucketRecord,
         record: &ObjectRecord,
     ) -> StateResult<AmbiguousDates> {
+        let date_unix_ms = record.summary.get_date_unix_ms();
+        let mut dates = AmbiguousDates {
+            is_shared: bucket.shares_second(date_unix_ms),
+            lost_until_unix_ms: None,
+        };
         let header = &self.state.header;
         let lost_at = self.tables.find_last_loss(header, hospital)?;
-        let lost_until_unix_ms = if record.committed_at.unwrap_or(record.named_at) > lost_at {
-            None
-        } else if lost_at == header.incarnation_started_at {
-            header.restored_unix_ms
+        if record.committed_at.unwrap_or(record.named_at) > lost_at {
+            return Ok(dates);
+        }
+        let bounds = self.tables.read_loss_bounds()?;
+        dates.is_shared |=
+            (bounds.branch_seconds).contains(&(date_unix_ms / HTTP_DATE_RESOLUTION_MS));
+        dates.lost_until_unix_ms = if lost_at == header.incarnation_started_at {
+            header.restored_unix_ms.max(bounds.fenced_unix_ms)
         } else {
             let branch = self.tables.read_branches()?.find_branch_before(lost_at);
             branch.map(|branch| branch.started_unix_ms)
         };
-        let date_unix_ms = record.summary.get_date_unix_ms();
-        let second = date_unix_ms / HTTP_DATE_RESOLUTION_MS;
-        Ok(AmbiguousDates {
-            is_shared: bucket.shares_second(date_unix_ms)
-                || (lost_until_unix_ms.is_some()
-                    && self.tables.read_branch_seconds()?.contains(&second)),
-            lost_until_unix_ms,
-        })
+        Ok(dates)
     }
 }

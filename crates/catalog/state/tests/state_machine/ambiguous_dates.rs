@@ -4,11 +4,11 @@ use crate::fixture::*;
 use crate::harness::*;
 use crate::names::ID;
 use crate::version_harness::*;
-use coravel_catalog_state::InternalCommand;
+use coravel_catalog_state::{EpochRecord, InternalCommand};
 use coravel_protocol::command::Operation;
 use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::query::{LookupObject, SealedQuery, TypedQuery};
-use coravel_types::{FeatureLevel, GatewayId, HospitalId};
+use coravel_types::{CatalogIncarnation, FeatureLevel, GatewayId, HospitalId};
 
 impl VersionHarness {
     /// Returns whether the date of `key` is shared, and its `lost_until_unix_ms`.
@@ -35,14 +35,16 @@ impl VersionHarness {
         catalog
     }
 
-    /// The ID stays, so that the harness's tickets remain valid.
+    /// The last branch has the ID of the harness's tickets.
     fn restart_branch(&self) {
-        let branch = Branch {
-            id: BranchId(1),
-            started_unix_ms: self.date_unix_ms,
-        };
-        let command = InternalCommand::StartBranch(branch);
-        self.harness.apply_internal(command).unwrap();
+        for id in [BranchId(2), BranchId(1)] {
+            let started_unix_ms = self.date_unix_ms;
+            let command = InternalCommand::StartBranch(Branch {
+                id,
+                started_unix_ms,
+            });
+            self.harness.apply_internal(command).unwrap();
+        }
     }
 
     fn recreate_bucket(&mut self, is_sealed: bool) {
@@ -67,12 +69,24 @@ impl VersionHarness {
 
 #[test]
 fn restore_makes_the_dates_since_an_older_version_ambiguous() {
-    let catalog = VersionHarness::with_two_seconds();
+    let mut catalog = VersionHarness::with_two_seconds();
     let harness = &catalog.harness;
     harness.restore_backup(&harness.export_snapshot(), 2);
     catalog.restart_branch();
     assert_eq!(catalog.get_ambiguity("old"), (false, Some(harness.unix_ms)));
     assert_eq!(catalog.get_ambiguity("last"), (true, Some(harness.unix_ms)));
+    // The old catalog can serve until the restored one starts its lease epoch.
+    let fenced_unix_ms = Some(catalog.date_unix_ms + 60_000);
+    for revision in [1, 2] {
+        catalog.advance_clocks(60_000);
+        let command = InternalCommand::SetEpochRecord(Box::new(EpochRecord {
+            revision,
+            incarnation: CatalogIncarnation(2),
+            ..EpochRecord::default()
+        }));
+        catalog.harness.apply_internal(command).unwrap();
+        assert_eq!(catalog.get_ambiguity("old"), (false, fenced_unix_ms));
+    }
 }
 
 #[test]
