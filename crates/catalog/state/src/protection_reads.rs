@@ -1,11 +1,42 @@
 //! What the leader reads to keep protections from being lost unnoticed (journal/lost-locks.md).
 
-use crate::error::StateError;
+use crate::error::{StateError, StateResult};
+use crate::keys::Key;
 use crate::machine::StateMachine;
-use coravel_protocol::command::Operation;
+use crate::tables::BUCKETS;
+use crate::view::View;
+use coravel_protocol::command::{ObjectName, Operation, Precondition};
 use coravel_protocol::lifecycle::build_rules_setting_name;
 use coravel_protocol::versions::{VersionChange, VersionOperation};
-use coravel_types::{GatewayId, HospitalId};
+use coravel_types::{GatewayId, HospitalId, VersionId};
+
+impl View {
+    fn has_rules(&self, hospital: HospitalId, bucket: &str) -> StateResult<bool> {
+        let rules = self
+            .tables
+            .find_lifecycle(&self.state.header, hospital, bucket)?;
+        Ok(rules.is_some())
+    }
+
+    /// A retry finds `new_version` current, and cannot see whether its predecessor had tags.
+    fn may_replace_tags(
+        &self,
+        hospital: HospitalId,
+        name: &ObjectName,
+        new_version: VersionId,
+    ) -> StateResult<bool> {
+        let Some(bucket) = self
+            .tables
+            .get(BUCKETS, &Key::for_bucket(hospital, &name.bucket))?
+        else {
+            return Ok(false);
+        };
+        let current = self.tables.find_version(&bucket, &name.key, None)?;
+        Ok(current.is_some_and(|record| {
+            record.sealed_tags.is_some() || record.summary.version == new_version
+        }))
+    }
+}
 
 impl StateMachine {
     /// Returns whether the loss of `operation` could let a deletion or a lifecycle rule destroy data,
@@ -21,12 +52,17 @@ impl StateMachine {
                 name,
                 change: VersionChange::SetTags { .. },
                 ..
-            }) => self.run_guarded(|| {
+            }) => self.run_guarded(|| self.get_view().has_rules(hospital, &name.bucket)),
+            // A copy of an object onto itself can replace its tags.
+            Operation::PutObject {
+                name,
+                object,
+                precondition: Precondition::Version(_),
+                ..
+            } => self.run_guarded(|| {
                 let view = self.get_view();
-                let rules =
-                    view.tables
-                        .find_lifecycle(&view.state.header, hospital, &name.bucket)?;
-                Ok(rules.is_some())
+                Ok(view.has_rules(hospital, &name.bucket)?
+                    && view.may_replace_tags(hospital, name, object.manifest.summary.version)?)
             }),
             Operation::SetSetting { name, .. } => {
                 let rules_name = name.bucket.as_deref().map(build_rules_setting_name);

@@ -63,19 +63,29 @@ pub struct ProcessSummary {
 }
 
 impl ProcessSummary {
-    /// Ignores a process outside `scope`, so that no party's problems displace another's.
+    /// Ignores a process outside `scope`, so that no party's problems displace another's. The catalog's
+    /// come first and the nodes' last, because the list is cut.
     pub fn add_problem(&mut self, identity: Identity, description: String) {
         if !self.scope.includes_process(identity) {
             return;
         }
         self.problem_count += 1;
-        if self.problems.len() < MAX_LISTED_PROBLEM_COUNT {
-            let process = identity.to_string();
-            self.problems.push(ProcessProblem {
-                process,
-                description,
-            });
-        }
+        let problem = ProcessProblem {
+            process: identity.to_string(),
+            description,
+        };
+        let problems = &mut self.problems;
+        let index = problems.partition_point(|listed| listed.get_rank() <= problem.get_rank());
+        problems.insert(index, problem);
+        problems.truncate(MAX_LISTED_PROBLEM_COUNT);
+    }
+}
+
+impl ProcessProblem {
+    fn get_rank(&self) -> usize {
+        let roles = ["catalog ", "gateway "];
+        let index = roles.iter().position(|role| self.process.starts_with(role));
+        index.unwrap_or(roles.len())
     }
 }
 
@@ -99,4 +109,22 @@ pub struct ProcessProblem {
     pub process: String,
     #[n(1)]
     pub description: String,
+}
+
+#[test]
+fn problems_of_many_nodes_hide_no_other() {
+    use coravel_types::{CatalogHostId, GatewayId, HospitalId, NodeId, OperatorId};
+    let (operator, hospital) = (OperatorId(0), HospitalId(1));
+    let nodes = (0..100).map(|index| Identity::Node(NodeId { operator, index }));
+    let gateway = Identity::Gateway(GatewayId { hospital, index: 0 });
+    let mut summary = ProcessSummary::default();
+    for identity in nodes.chain([gateway, Identity::Catalog(CatalogHostId(2))]) {
+        summary.add_problem(identity, String::new());
+    }
+    let names = Vec::from_iter(summary.problems.iter().map(|problem| &problem.process));
+    assert_eq!(names[..3], ["catalog 2", "gateway 1.0", "node 0.0"]);
+    assert_eq!(
+        (names.len(), summary.problem_count),
+        (MAX_LISTED_PROBLEM_COUNT, 102)
+    );
 }

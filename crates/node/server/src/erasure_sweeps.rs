@@ -15,6 +15,8 @@ pub struct ErasureSweeps {
     requested: Option<SweepCause>,
     /// The last sweep that started after a request and covered every record.
     finished: Option<(SweepCause, UnknownSegments)>,
+    /// The unknown segments that were stored since the last sweep ended. A running one may miss them.
+    recent_segments: Vec<SegmentId>,
 }
 
 impl ErasureSweeps {
@@ -35,6 +37,24 @@ impl ErasureSweeps {
     pub fn record_sweep(&mut self, cause: SweepCause, unknown: Option<UnknownSegments>) {
         self.requested.take_if(|requested| *requested == cause);
         self.finished = unknown.map(|unknown| (cause, unknown));
+        let recent_segments = std::mem::take(&mut self.recent_segments);
+        self.extend_result(&recent_segments);
+    }
+
+    /// Adds uploads that are unknown, as those of a write that has continued across a restore are.
+    pub fn add_unknown_uploads(&mut self, segments: &[SegmentId]) {
+        if self.get_current_cause().is_some() {
+            self.recent_segments.extend(segments);
+            self.extend_result(segments);
+        }
+    }
+
+    fn extend_result(&mut self, segments: &[SegmentId]) {
+        if let Some((_, unknown)) = &mut self.finished {
+            for &segment in segments {
+                unknown.entry(segment.hospital).or_default().insert(segment);
+            }
+        }
     }
 
     /// Returns a page of the hospital's unknown segments, or `None` until a sweep for `cause` has finished.

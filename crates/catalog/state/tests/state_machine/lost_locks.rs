@@ -207,11 +207,21 @@ fn backup_from_before_the_upgrade_may_lack_any_lock() {
 #[test]
 fn tags_wait_for_a_settled_head_only_in_a_bucket_with_rules() {
     let mut catalog = VersionHarness::with_lock_digests();
+    let [tagged, plain] = ["a", "b"].map(|key| catalog.put_locked(key, None).unwrap().1);
     let set_tags = Operation::SetTags {
         name: build_name("a"),
-        version: VersionId([0; 16]),
-        sealed_tags: None,
+        version: tagged.manifest.summary.version,
+        sealed_tags: Some(Bytes::from_static(b"tags")),
     };
+    catalog.apply_operation(set_tags.clone()).unwrap();
+    let copy = catalog.harness.build_object(&[0]);
+    let [replace_tagged, replace_plain] = [("a", tagged), ("b", plain)].map(|(key, object)| {
+        build_put(
+            key,
+            &copy,
+            Precondition::Version(object.manifest.summary.version),
+        )
+    });
     let set_rules = Operation::SetSetting {
         name: build_rules_setting_name(BUCKET),
         expected_revision: None,
@@ -221,6 +231,8 @@ fn tags_wait_for_a_settled_head_only_in_a_bucket_with_rules() {
         set_tags,
         set_rules.clone(),
         build_delete("a", Precondition::None),
+        replace_tagged,
+        replace_plain,
     ];
     let list_answers = |catalog: &VersionHarness| {
         let machine = &catalog.harness.machine;
@@ -230,7 +242,7 @@ fn tags_wait_for_a_settled_head_only_in_a_bucket_with_rules() {
                 .unwrap()
         })
     };
-    assert_eq!(list_answers(&catalog), [false, true, false]);
+    assert_eq!(list_answers(&catalog), [false, true, false, false, false]);
     catalog.apply_operation(set_rules).unwrap();
-    assert_eq!(list_answers(&catalog), [true, true, false]);
+    assert_eq!(list_answers(&catalog), [true, true, false, true, false]);
 }

@@ -1,7 +1,7 @@
 //! The segments that gateways have stored and that the node has not seen committed.
 
 use coravel_transport::{FairQuota, QuotaPermit};
-use coravel_types::{Identity, SegmentId};
+use coravel_types::{HospitalId, Identity, SegmentId};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::time::Duration;
@@ -50,6 +50,14 @@ impl UncommittedSegments {
     pub fn remove_segments(&self, segments: impl Iterator<Item = SegmentId>) {
         let mut entries = self.entries.lock();
         segments.for_each(|segment| drop(entries.remove(&segment)));
+    }
+
+    pub fn list_segments(&self, hospital: HospitalId) -> Vec<SegmentId> {
+        let entries = self.entries.lock();
+        let segments = entries.keys().copied();
+        segments
+            .filter(|segment| segment.hospital == hospital)
+            .collect()
     }
 
     /// Returns the segments that are due, and schedules their next check.

@@ -5,6 +5,7 @@ use super::{RequestError, report_unavailable};
 use crate::collector::{delete_confirmed_dead, select_dead};
 use crate::context::NodeContext;
 use crate::error::MaintenanceError;
+use crate::uncommitted::classify_uploads;
 use coravel_protocol::erasure::{
     LostProjections, MAX_ERASED_SEGMENT_COUNT, MAX_LOST_PROJECTION_COUNT, MAX_SWEEP_AGE, SweepCause,
 };
@@ -71,6 +72,9 @@ pub async fn confirm_sweep(
 ) -> Result<LostProjections, RequestError> {
     let query = context.view.get_catalog().run_query(GetRemovalCoverage {});
     let cause = query.await.map_err(MaintenanceError::from)?.sweep_cause;
+    if cause.is_some() && after.is_none() {
+        classify_uploads(context, &context.uncommitted.list_segments(hospital)).await?;
+    }
     let Some(segments) = find_sweep_result(context, cause, hospital, after).await else {
         let reason = "it is checking its whole disk for data that was deleted earlier";
         return Err(report_unavailable(reason).into());

@@ -114,4 +114,13 @@ async fn each_sweep_cause_needs_a_sweep_that_lists_unknown_segments() {
         assert_eq!(request_page().await, Ok(LostProjections::default()));
         assert!(!node.find_stored(&lost).exists());
     }
+
+    // A write that began before the loss stores another segment after the sweep.
+    let late = Projection::generate(30, SLOT);
+    cluster
+        .catalog
+        .update_state(|state| state.verdicts.insert(late.get_id(), Verdict::Unknown));
+    node.put_projection(GATEWAY, &late).await.unwrap();
+    let expected = [(late.get_id(), Some(late.header.geometry))];
+    assert_eq!(request_page().await.unwrap().projections, expected);
 }
