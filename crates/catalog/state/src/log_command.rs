@@ -172,7 +172,7 @@ pub enum InternalCommand {
     SetMaintenance {
         #[n(0)]
         nodes: Vec<NodeId>,
-        /// By the leader's wall clock. `None` ends the maintenance.
+        /// As from `View::convert_to_maintenance_time`. `None` ends the maintenance.
         #[n(1)]
         end_unix_ms: Option<u64>,
         /// Replaces the stored turns. From `FeatureLevel::LIFECYCLE_AND_ERASURE`.

@@ -47,6 +47,7 @@ impl Monitor {
                 now + RELEASE_INTERVAL_PER_HUNDRED_NODES * (self.nodes.len() / 100) as u32;
         }
         commands.extend(self.find_finished_rebuilds(&view));
+        commands.extend(self.find_expired_maintenance(&view, unix_ms));
         commands.extend(self.find_cleanup(&view, unix_ms)?);
         let lost_level = self.find_lost_feature_level(&view)?;
         commands.extend(lost_level.map(InternalCommand::RaiseFeatureLevel));

@@ -19,8 +19,7 @@ const MAX_EVENTS_PER_POLL: usize = 256;
 type LossAges = BTreeMap<Loss, Duration>;
 
 impl Monitor {
-    /// Returns the commands that depend on the wall clock: the events that bring the stored losses
-    /// up to date, and the end of a maintenance.
+    /// Returns the events that bring the stored losses up to date.
     pub fn poll_dated_commands(
         &mut self,
         machine: &StateMachine,
@@ -61,9 +60,8 @@ impl Monitor {
             kind,
         });
         let events = Vec::from_iter(events.take(MAX_EVENTS_PER_POLL));
-        let mut commands = Vec::from_iter(self.find_expired_maintenance(wall_clock_ms));
-        commands.extend((!events.is_empty()).then_some(InternalCommand::RecordEvents(events)));
-        Ok(commands)
+        let command = (!events.is_empty()).then_some(InternalCommand::RecordEvents(events));
+        Ok(Vec::from_iter(command))
     }
 
     /// Records the losses that only the computation of a status reveals.

@@ -27,10 +27,18 @@ impl Monitor {
         MapEdit::new(view, nodes.collect())
     }
 
-    pub(super) fn find_expired_maintenance(&self, wall_clock_ms: u64) -> Option<InternalCommand> {
-        let nodes = Vec::from_iter(self.nodes.iter().filter_map(|(&id, node)| {
-            (node.maintenance_end_unix_ms? <= wall_clock_ms).then_some(id)
-        }));
+    /// `unix_ms` is the catalog's time.
+    pub(super) fn find_expired_maintenance(
+        &self,
+        view: &View,
+        unix_ms: u64,
+    ) -> Option<InternalCommand> {
+        let now_ms = view.convert_to_maintenance_time(unix_ms);
+        let nodes = Vec::from_iter(
+            self.nodes
+                .iter()
+                .filter_map(|(&id, node)| (node.maintenance_end_unix_ms? <= now_ms).then_some(id)),
+        );
         (!nodes.is_empty()).then_some(InternalCommand::SetMaintenance {
             nodes,
             end_unix_ms: None,

@@ -15,22 +15,23 @@ use coravel_protocol::scope::StatusScope;
 use coravel_types::{ClusterMap, GroupId, Identity, NodeId, NodeState, READ_QUORUM, WRITE_QUORUM};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Decides a validated `Command::SetMaintenance`. A duration of 0 ends the maintenance.
+/// Decides a validated `Command::SetMaintenance`. A duration of 0 ends the maintenance. `unix_ms` is
+/// the catalog's time.
 pub fn plan_maintenance(
     machine: &StateMachine,
     caller: Identity,
     host: &str,
     duration_seconds: u32,
-    wall_clock_ms: u64,
+    unix_ms: u64,
     health: &ClusterHealth,
 ) -> Result<PlanOutcome, StateError> {
     let view = machine.get_view();
     let map = &*view.state.map;
-    let end_unix_ms =
-        (duration_seconds > 0).then(|| wall_clock_ms + u64::from(duration_seconds) * 1000);
+    let now_ms = view.convert_to_maintenance_time(unix_ms);
+    let end_unix_ms = (duration_seconds > 0).then(|| now_ms + u64::from(duration_seconds) * 1000);
     let plan = || -> RequestResult<_> {
         let nodes = list_host_nodes(map, host, StatusScope::from_identity(caller))?;
-        let turns = plan_turns(&view, caller, &nodes, end_unix_ms, wall_clock_ms)?;
+        let turns = plan_turns(&view, caller, &nodes, end_unix_ms, now_ms)?;
         if end_unix_ms.is_some() {
             // A machine that stops takes the nodes of every operator on it down.
             let host_nodes = list_host_nodes(map, host, StatusScope::Trust)?;

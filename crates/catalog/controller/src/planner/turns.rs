@@ -17,7 +17,7 @@ pub(super) fn plan_turns(
     caller: Identity,
     nodes: &BTreeSet<NodeId>,
     end_unix_ms: Option<u64>,
-    wall_clock_ms: u64,
+    now_ms: u64,
 ) -> RequestResult<Option<MaintenanceTurns>> {
     if view.state.map.membership.feature_level < FeatureLevel::LIFECYCLE_AND_ERASURE {
         return Ok(None);
@@ -25,12 +25,12 @@ pub(super) fn plan_turns(
     let mut turns = view.read_maintenance_turns()?;
     if let (Identity::Node(NodeId { operator, .. }), Some(end_unix_ms)) = (caller, end_unix_ms) {
         let new_turn = MaintenanceTurn {
-            start_unix_ms: wall_clock_ms,
+            start_unix_ms: now_ms,
             end_unix_ms,
         };
         let turn = turns.entry(operator).or_insert(new_turn);
         let pause_end_ms = turn.end_unix_ms + turn.end_unix_ms.saturating_sub(turn.start_unix_ms);
-        if wall_clock_ms >= pause_end_ms {
+        if now_ms >= pause_end_ms {
             *turn = new_turn;
         }
         let max_end_ms = turn.start_unix_ms + MAX_TURN_MS;
@@ -39,8 +39,8 @@ pub(super) fn plan_turns(
             "the turn of operator {operator} is limited to {MAX_MAINTENANCE_SECONDS} s, of which {} s \
              remain, and its next turn can start in {} s; request a shorter maintenance, or ask the \
              Trust to start it",
-            max_end_ms.saturating_sub(wall_clock_ms) / 1000,
-            pause_end_ms.saturating_sub(wall_clock_ms).div_ceil(1000)
+            max_end_ms.saturating_sub(now_ms) / 1000,
+            pause_end_ms.saturating_sub(now_ms).div_ceil(1000)
         );
         turn.end_unix_ms = turn.end_unix_ms.max(end_unix_ms);
     }
@@ -49,11 +49,11 @@ pub(super) fn plan_turns(
     ends.extend(
         nodes
             .iter()
-            .map(|&node| (node, end_unix_ms.unwrap_or(wall_clock_ms))),
+            .map(|&node| (node, end_unix_ms.unwrap_or(now_ms))),
     );
     for (&operator, turn) in &mut turns {
         let own_ends = ends.iter().filter(|(node, _)| node.operator == operator);
-        let last_end_ms = own_ends.map(|(_, &end)| end).fold(wall_clock_ms, u64::max);
+        let last_end_ms = own_ends.map(|(_, &end)| end).fold(now_ms, u64::max);
         turn.end_unix_ms = turn.end_unix_ms.min(last_end_ms);
     }
     Ok(Some(turns))

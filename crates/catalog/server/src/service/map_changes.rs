@@ -22,7 +22,6 @@ use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
 use coravel_protocol::events::{Action, Event};
 use coravel_protocol::head::PlacementMap;
-use coravel_runtime::read_wall_clock_ms;
 use coravel_types::{CatalogHostId, Identity, Revocation};
 use futures::FutureExt;
 use tokio::time::{Instant, sleep};
@@ -83,14 +82,14 @@ pub async fn set_maintenance(
         duration_seconds,
     };
     let event = caller.build_event(replica, action);
+    let clock = leadership.clock;
     let plan = move |state: &StateMachine, health: &_| {
-        let now_ms = read_wall_clock_ms();
         plan_maintenance(
             state,
             caller.identity,
             &host,
             duration_seconds,
-            now_ms,
+            clock.get_unix_ms(),
             health,
         )
     };

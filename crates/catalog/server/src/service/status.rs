@@ -81,6 +81,7 @@ pub async fn compute_status(
         monitor.compute_status(state, catalog, scope, Instant::now(), read_wall_clock_ms())
     });
     let mut status = computation.await?;
+    convert_maintenance_ends(replica, &leadership, &mut status);
     status.writable &= !status.catalog.is_full;
     if replica.health.commit_stalled.is_set() {
         status.writable = false;
@@ -105,6 +106,20 @@ pub async fn compute_status(
     }
     add_loss_problems(replica, &leadership, &mut status).await?;
     Ok(status)
+}
+
+/// Replaces the maintenance time of each end with the wall clock's.
+fn convert_maintenance_ends(
+    replica: &Replica,
+    leadership: &Leadership,
+    status: &mut ClusterStatus,
+) {
+    let view = replica.state.get_view();
+    let now_ms = view.convert_to_maintenance_time(leadership.clock.get_unix_ms());
+    let (wall_clock_ms, nodes) = (read_wall_clock_ms(), status.nodes.iter_mut());
+    for end_unix_ms in nodes.filter_map(|node| node.maintenance_end_unix_ms.as_mut()) {
+        *end_unix_ms = wall_clock_ms + end_unix_ms.saturating_sub(now_ms);
+    }
 }
 
 /// A node that starts while the catalog has no lease receives no map, and so sends no report. Only

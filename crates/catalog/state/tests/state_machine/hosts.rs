@@ -7,6 +7,7 @@ use crate::monitor::Leader;
 use coravel_catalog_controller::{ClusterHealth, plan_maintenance};
 use coravel_catalog_state::{InternalCommand, MapChange, validate_command};
 use coravel_protocol::command::*;
+use coravel_protocol::history::{Branch, BranchId};
 use coravel_types::*;
 
 const HOUR_SECONDS: u64 = 3600;
@@ -313,6 +314,35 @@ fn node_in_maintenance_is_marked_out_only_after_its_end() {
     leader.run_for(1, &[node]);
     leader.run_for(1, &[node]);
     assert_eq!(get_state(&leader), NodeState::Out);
+}
+
+#[test]
+fn maintenance_keeps_its_duration_across_the_upgrade_and_a_leader_with_a_wrong_clock() {
+    let mut leader = Leader::with_turns();
+    let start_branch = |leader: &Leader, id, lead_hours: u64| {
+        let command = InternalCommand::StartBranch(Branch {
+            id: BranchId(id),
+            started_unix_ms: leader.harness.unix_ms + lead_hours * HOUR_SECONDS * 1000,
+        });
+        leader.harness.apply_internal(command).unwrap();
+    };
+    let list_ends = |leader: &Leader| {
+        let ends = leader.harness.machine.get_view().read_maintenance();
+        Vec::from_iter(ends.unwrap().into_values())
+    };
+    start_branch(&leader, 1, 5);
+    let host = leader.get_owner_host(0);
+    leader.start_maintenance(Identity::Admin, &host).unwrap();
+    // Release 0.9.0 compares the end with its wall clock.
+    let expected = [leader.harness.unix_ms + 6 * HOUR_SECONDS * 1000];
+    assert_eq!(list_ends(&leader), expected);
+    let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::GUARDED_ERASURE);
+    leader.harness.apply_internal(command).unwrap();
+    start_branch(&leader, 2, 50);
+    leader.run_for(HOUR_SECONDS - 1, &[]);
+    assert_eq!(list_ends(&leader), expected);
+    leader.run_for(1, &[]);
+    assert!(list_ends(&leader).is_empty());
 }
 
 #[test]
