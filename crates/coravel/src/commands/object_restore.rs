@@ -1,12 +1,14 @@
 //! `coravel object restore`.
 
 use super::gateway::GatewayArguments;
-use crate::terminal::print_line;
+use crate::terminal::{format_seconds, print_diagnostic, print_line};
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use coravel_client::{Client, Restore, RestoreOutcome, RestoreRequest};
 use coravel_s3::{AuditedAction, CommandAudit};
 use std::time::{Duration, UNIX_EPOCH};
+
+const MIN_REPORTED_DATE_LEAD: Duration = Duration::from_secs(60);
 
 #[derive(Args)]
 pub struct RestoreArguments {
@@ -95,6 +97,13 @@ async fn restore_keys(
     summary: &mut Summary,
 ) -> Result<Option<u64>> {
     let mut restore = Restore::start(client, request).await?;
+    if restore.get_date_lead() >= MIN_REPORTED_DATE_LEAD {
+        print_diagnostic(format_args!(
+            "Warning: --to is compared with the listed dates of versions, and the catalog's date \
+             is {} ahead of this host's clock.",
+            format_seconds(restore.get_date_lead().as_secs())
+        ));
+    }
     // A closed output must not interrupt the restore. The summary reports it.
     let mut print_outcome =
         |key: &str, outcome| drop(summary.record_outcome(key, outcome).map(print_line));

@@ -7,7 +7,7 @@ use coravel_client::{
     StoredPart, run_for_requester,
 };
 use coravel_protocol::command::*;
-use coravel_protocol::query::{GetPosition, ListParts, LookupObject};
+use coravel_protocol::query::{GetPosition, ListParts, ListRange, LookupObject};
 use coravel_protocol::ticket::{TICKET_TIMEOUT, TicketScope};
 use coravel_rpc::{CatalogClient, ClusterView};
 use coravel_types::{Assignment, Identity, LeaseId, UploadId};
@@ -54,6 +54,42 @@ async fn late_write_commits_unless_its_key_has_changed_since_its_arrival() {
     );
     fixture.assert_content("unchanged", &late).await;
     fixture.assert_content("changed", &newer).await;
+}
+
+#[derive(Default)]
+struct DateRecorder(Mutex<Vec<u64>>);
+
+impl Requester for DateRecorder {
+    fn is_connected(&self) -> bool {
+        true
+    }
+
+    fn get_arrival_interval(&self) -> Range<Instant> {
+        Instant::now()..Instant::now()
+    }
+
+    fn record_date(&self, unix_ms: u64) {
+        self.0.lock().unwrap().push(unix_ms);
+    }
+}
+
+/// The response to a waiting listing starts without the page.
+#[tokio::test(flavor = "multi_thread")]
+async fn listing_has_a_date_from_the_catalog_before_its_page() {
+    let fixture = Fixture::start(1, |_| {}).await;
+    let recorder = Arc::new(DateRecorder::default());
+    let range = ListRange {
+        max_count: 1,
+        ..ListRange::default()
+    };
+    let listing = fixture.client.list_objects(BUCKET, range);
+    run_for_requester(recorder.clone(), listing).await.unwrap();
+    fixture.put_object("key", &"later".into()).await.unwrap();
+    let name = build_name("key");
+    let later = fixture.client.lookup_object(&name).await.unwrap();
+    let dates = recorder.0.lock().unwrap();
+    assert_eq!(dates.len(), 2);
+    assert!(dates[0] <= later.get_info().modified_unix_ms);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -63,6 +63,7 @@ pub(crate) struct ClientState {
     pub recent_sources: parking_lot::Mutex<RecentSources>,
     pub hedge_budget: parking_lot::Mutex<HedgeBudget>,
     pub placement_run: parking_lot::Mutex<crate::write::PlacementRun>,
+    pub ticket_times: Arc<parking_lot::Mutex<crate::ticket_times::TicketTimes>>,
     pub metrics: Arc<ClientMetrics>,
     pub admission: Arc<Admission>,
     /// Sixth transfers that outlive their write.
@@ -163,6 +164,7 @@ impl Client {
             recent_sources: Default::default(),
             hedge_budget: Default::default(),
             placement_run: Default::default(),
+            ticket_times: Arc::default(),
             metrics,
             admission: Arc::new(Admission::new(
                 config.memory_bytes,

@@ -32,6 +32,7 @@ mod restore;
 mod setting_cache;
 #[cfg(test)]
 mod test_support;
+mod ticket_times;
 mod tickets;
 mod versions;
 mod write;

@@ -21,11 +21,9 @@ impl Client {
         if view.get_map().membership.feature_level < REQUIRED_LEVEL {
             return Ok((Vec::new(), None));
         }
-        let (entries, date_unix_ms) = view
-            .get_catalog()
-            .run_dated_query(ListLifecycles {})
-            .await?;
-        Ok((entries, Some(date_unix_ms)))
+        let query = self.0.translator.run_query(ListLifecycles {}, true);
+        let (entries, date_unix_ms, _) = query.await?;
+        Ok((entries, date_unix_ms))
     }
 
     /// Performs those of `expiries` whose conditions still hold, and returns an outcome for each.

@@ -104,6 +104,10 @@ impl Client {
         get_date: impl Fn(&T) -> u64,
     ) -> Result<ListPage<T>> {
         let is_dated = self.uses_tickets();
+        if is_dated {
+            // The response starts before the page if that waits for the index of a sealed bucket.
+            record_date(self.0.translator.get_past_date().await?);
+        }
         let (page, date_unix_ms) = self.0.lister.list_page(query, is_dated).await?;
         record_response_date(date_unix_ms, page.entries.iter().map(get_date).max());
         Ok(page)

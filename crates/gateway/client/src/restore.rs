@@ -9,6 +9,7 @@ use coravel_runtime::read_wall_clock_ms;
 use coravel_types::FeatureLevel;
 use futures::{StreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 const CONCURRENCY: usize = 32;
 const PAGE_SIZE: u16 = 1000;
@@ -67,6 +68,7 @@ pub struct Restore<'a> {
     /// The keys of `periods` that a page has included.
     planned_keys: BTreeSet<String>,
     history_start_unix_ms: Option<u64>,
+    date_lead: Duration,
     /// Whether the cluster's feature level has `VersionChange::AddDeleteMarker`.
     has_marker_command: bool,
     stage: Stage,
@@ -117,7 +119,8 @@ impl<'a> Restore<'a> {
         let query = client.0.translator.run_query(GetBucket { bucket }, true);
         let (entry, catalog_unix_ms, _) = query.await?;
         // The time may be a version's date, or a reading of this host's clock.
-        let now_unix_ms = read_wall_clock_ms().max(catalog_unix_ms.unwrap_or(0));
+        let own_unix_ms = read_wall_clock_ms();
+        let now_unix_ms = own_unix_ms.max(catalog_unix_ms.unwrap_or(0));
         if request.time_unix_ms / 1000 > now_unix_ms / 1000 {
             let reason = "the time of the restore is in the future".into();
             return Err(Refusal::InvalidRequest { reason }.into());
@@ -133,6 +136,7 @@ impl<'a> Restore<'a> {
             periods: BTreeMap::new(),
             planned_keys: BTreeSet::new(),
             history_start_unix_ms: None,
+            date_lead: Duration::from_millis(now_unix_ms - own_unix_ms),
             has_marker_command: level >= FeatureLevel::GUARDED_ERASURE,
             stage: Stage::Versions { cursor: None },
             unfinished: None,
@@ -147,6 +151,11 @@ impl<'a> Restore<'a> {
     /// the cluster's feature level records no removed key.
     pub fn get_history_start(&self) -> Option<u64> {
         self.history_start_unix_ms
+    }
+
+    /// Returns how far the catalog's dates are ahead of this host's clock.
+    pub fn get_date_lead(&self) -> Duration {
+        self.date_lead
     }
 
     async fn load_periods(&mut self) -> Result<()> {

@@ -8,6 +8,7 @@ use crate::admission::is_delaying_own_tenant;
 use crate::inline_task::InlineTask;
 use crate::lease::Lease;
 use crate::requester::{build_signature, check_requester, get_arrival_interval, record_date};
+use crate::ticket_times::TicketTimes;
 use crate::{Client, ClientError, Result};
 use coravel_admission::Overloaded;
 use coravel_names::{KeyForm, Translator};
@@ -36,6 +37,7 @@ tokio::task_local! {
 /// The ticket of one request. It is renewed until this is dropped, which releases it.
 pub(crate) struct TicketRequest {
     translator: Arc<Translator>,
+    times: Arc<Mutex<TicketTimes>>,
     scope: TicketScope,
     /// `None` without a requester.
     arrived_at: Option<Instant>,
@@ -88,6 +90,7 @@ impl Client {
 /// is then read again. Both fences are lower bounds of the same time.
 async fn acquire_ticket(
     translator: &Translator,
+    times: &Mutex<TicketTimes>,
     mut scope: TicketScope,
     arrived_at: Option<Instant>,
 ) -> AcquisitionResult {
@@ -97,24 +100,36 @@ async fn acquire_ticket(
         form.insert(translator.get_form(bucket).await?)
             .seal_keys(scope.get_keys_mut());
     }
+    let build_order = |held: &HeldTicket| {
+        let (time, now) = (held.get_grant().ticket.time, Instant::now());
+        let mut times = times.lock();
+        let arrival = arrived_at.map(|start| start - times.measure_drift(start, time, now));
+        times.record_ticket(started_at, time);
+        held.build_order(arrival)
+    };
     let held = catalog.acquire_ticket(scope.clone()).await?;
-    let mut order = held.build_order(arrived_at);
+    let mut order = build_order(&held);
     if order.fence < order.ticket.time
         && started_at.elapsed() > FENCE_TOLERANCE / 2
         && let Ok(Ok(sample)) = timeout(FENCE_SAMPLE_TIMEOUT, catalog.acquire_ticket(scope)).await
         && sample.get_grant().ticket.branch == order.ticket.branch
     {
-        let fence = sample.build_order(arrived_at).fence;
+        let fence = build_order(&sample).fence;
         order.fence = fence.clamp(order.fence, order.ticket.time);
     }
     Ok((Arc::new(held), order, form))
 }
 
 impl Acquisition {
-    fn start(translator: Arc<Translator>, scope: TicketScope, arrived_at: Option<Instant>) -> Self {
+    fn start(
+        translator: Arc<Translator>,
+        times: Arc<Mutex<TicketTimes>>,
+        scope: TicketScope,
+        arrived_at: Option<Instant>,
+    ) -> Self {
         let (sender, receiver) = oneshot::channel();
         let task = async move {
-            let result = acquire_ticket(&translator, scope, arrived_at).await;
+            let result = acquire_ticket(&translator, &times, scope, arrived_at).await;
             drop(sender.send(result.clone()));
             if let Ok((held, ..)) = result {
                 held.renew_periodically().await;
@@ -140,17 +155,19 @@ impl TicketRequest {
     }
 
     fn new(client: &Client, scope: TicketScope, is_reserved: bool) -> Arc<Self> {
-        let translator = client.0.translator.clone();
+        let (translator, times) = (client.0.translator.clone(), client.0.ticket_times.clone());
         let arrived_at = get_arrival_interval().map(|arrival| arrival.start);
         Arc::new(Self {
             acquisition: Mutex::new(Acquisition::start(
                 translator.clone(),
+                times.clone(),
                 scope.clone(),
                 arrived_at,
             )),
             arrived_at,
             signature: build_signature(),
             translator,
+            times,
             scope,
             is_reserved,
         })
@@ -175,8 +192,12 @@ impl TicketRequest {
     /// Call after `StaleTicket`. The arrival stays, so the new fence is no later than the old one
     /// could have been.
     pub fn replace_ticket(&self) {
-        *self.acquisition.lock() =
-            Acquisition::start(self.translator.clone(), self.scope.clone(), self.arrived_at);
+        *self.acquisition.lock() = Acquisition::start(
+            self.translator.clone(),
+            self.times.clone(),
+            self.scope.clone(),
+            self.arrived_at,
+        );
     }
 }
 

@@ -5,7 +5,9 @@ use arc_swap::ArcSwap;
 use coravel_protocol::command::{Command, Operation, Refusal};
 use coravel_protocol::history::BranchId;
 use coravel_protocol::names::{MAX_NAME_KEY_COPY_COUNT, SealedNameKey};
-use coravel_protocol::query::{BucketEntry, GetBucket, GetNameKey, Query, SealedQuery, TypedQuery};
+use coravel_protocol::query::{
+    BucketEntry, GetBucket, GetNameKey, GetPosition, Query, SealedQuery, TypedQuery,
+};
 use coravel_rpc::{CatalogClient, CatalogError, ClusterView};
 use coravel_segment::{Keyring, NameKey};
 use coravel_types::{FeatureLevel, HospitalId, MAX_OBJECT_KEY_SIZE, MapVersion, NameKeyId};
@@ -25,6 +27,8 @@ pub struct Translator {
     pub(crate) keyring: Arc<ArcSwap<Keyring>>,
     /// By bucket. The catalog refuses the keys of an outdated one.
     forms: RwLock<BTreeMap<String, KeyForm>>,
+    /// The date of the last dated query.
+    last_date_unix_ms: Mutex<Option<u64>>,
 }
 
 /// How the catalog stores the object keys of one bucket. The default is plain.
@@ -81,6 +85,7 @@ impl Translator {
             hospital,
             keyring,
             forms: RwLock::default(),
+            last_date_unix_ms: Mutex::default(),
         }
     }
 
@@ -216,6 +221,16 @@ impl Translator {
         Err(Refusal::WrongKeyForm.into())
     }
 
+    /// Returns a date of the catalog that is valid for every later read. From feature level 7.
+    pub async fn get_past_date(&self) -> Result<u64> {
+        if let Some(unix_ms) = *self.last_date_unix_ms.lock() {
+            return Ok(unix_ms);
+        }
+        let query = self.get_catalog().run_dated_query(GetPosition {});
+        let (_, unix_ms) = Box::pin(query).await?;
+        Ok(*self.last_date_unix_ms.lock().insert(unix_ms))
+    }
+
     pub(crate) async fn send_query<Q: TypedQuery>(
         &self,
         query: Query,
@@ -224,6 +239,7 @@ impl Translator {
         let query = StoredQuery::<Q>(query, PhantomData);
         if is_dated {
             let (response, date_unix_ms) = self.get_catalog().run_dated_query(query).await?;
+            *self.last_date_unix_ms.lock() = Some(date_unix_ms);
             Ok((response, Some(date_unix_ms)))
         } else {
             Ok((self.get_catalog().run_query(query).await?, None))

@@ -1,0 +1,69 @@
+//! Measures how far the catalog's time has outrun this gateway's monotonic clock.
+//!
+//! A fence subtracts an age on the gateway's clock from a time on the leader's. While NTP slews
+//! either, a long stall would otherwise raise the fence above later writes (I11).
+
+use coravel_protocol::ticket::TicketTime;
+use std::collections::VecDeque;
+use std::time::Duration;
+use tokio::time::Instant;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SAMPLE_COUNT: usize = 256;
+/// Two monotonic clocks differ in speed by at most one part in this many.
+const DRIFT_DIVISOR: u32 = 10;
+
+/// Recent tickets, oldest first, each with the instant at which it was requested.
+#[derive(Default)]
+pub(crate) struct TicketTimes(VecDeque<(Instant, TicketTime)>);
+
+impl TicketTimes {
+    pub fn record_ticket(&mut self, requested_at: Instant, time: TicketTime) {
+        let is_due = |&(last, _): &(Instant, _)| requested_at >= last + SAMPLE_INTERVAL;
+        if self.0.back().is_none_or(is_due) {
+            if self.0.len() == MAX_SAMPLE_COUNT {
+                self.0.pop_front();
+            }
+            self.0.push_back((requested_at, time));
+        }
+    }
+
+    /// Returns what to add to the age of a request, whose ticket of `time` has been received by
+    /// `now`. It is zero if the clocks have run at one speed since a ticket before `arrived_at`.
+    pub fn measure_drift(&self, arrived_at: Instant, time: TicketTime, now: Instant) -> Duration {
+        let max_drift = (now - arrived_at) / DRIFT_DIVISOR;
+        let sample = self.0.iter().rfind(|sample| sample.0 <= arrived_at);
+        sample.map_or(max_drift, |&(requested_at, earlier_time)| {
+            let catalog_elapsed = Duration::from_micros(time.0.saturating_sub(earlier_time.0));
+            max_drift.min(catalog_elapsed.saturating_sub(now - requested_at))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drift_is_the_lead_of_the_catalog_during_a_stall() {
+        let start = Instant::now();
+        let at_second = |second| start + Duration::from_secs(second);
+        for (rate_percent, expected_ms) in [(92, 0), (100, 0), (108, 1600), (200, 2000)] {
+            let get_time = |second| TicketTime::from_unix_ms(second * 10 * rate_percent);
+            let mut times = TicketTimes::default();
+            // Another stalled request has received its ticket first.
+            for second in [0, 10, 30] {
+                times.record_ticket(at_second(second), get_time(second));
+            }
+            let drift = times.measure_drift(at_second(10), get_time(30), at_second(30));
+            assert_eq!(drift.as_millis(), expected_ms, "{rate_percent}");
+        }
+    }
+
+    #[test]
+    fn drift_is_the_maximum_without_an_earlier_ticket() {
+        let (start, times) = (Instant::now(), TicketTimes::default());
+        let drift = times.measure_drift(start, TicketTime(0), start + Duration::from_secs(20));
+        assert_eq!(drift, Duration::from_secs(2));
+    }
+}
