@@ -58,10 +58,22 @@ the time since then. That needs one clock per branch: the leader had started a s
 
 Discounting the election by 10% was rejected. It lowers the fences of all waiting requests, and leaves a fast leader's clock as wrong as before.
 
+## Fences
+
+The same slew breaks a fence without any election: it subtracts an age on the gateway's clock from a time on the leader's. At 8%, a stall of 10 s
+raises it by 0.8 s.
+
+| Option | Result |
+|---|---|
+| Add 10% to every age | After any wait of over 2 s, as for an election, a write conflicts with the one that its own client has just finished |
+| `CLOCK_MONOTONIC_RAW`, which NTP does not slew | The arrival comes from the kernel's timestamps and from `Instant`, and neither the simulation nor libfaketime could test it |
+| **Add the lead that the gateway measures between two tickets, up to 10%** | Chosen. It is zero for clocks of one speed |
+
 ## What stays
 
 - After a corrected forward step of a majority, dates stay ahead for twice the step. Stepping back would hide writes from a mirror that has read
   a `Date` meanwhile. `status` and `object restore` name the lead.
+- A gateway that has not written since before an outage of the catalog cannot measure a lead that is smaller than the time which that outage lost.
 - If the gateway and a majority of the catalog hosts share an error, nothing can reveal it to a lifecycle rule. A retention still lasts its duration.
 
 ## Tests
