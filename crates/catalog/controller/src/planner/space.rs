@@ -6,13 +6,23 @@ use super::{MapEdit, tracks_unassigned_groups};
 use crate::placement::{CopyLimits, NodeCopyLimit};
 use coravel_catalog_state::{find_held_slot, list_stopping_nodes};
 use coravel_protocol::command::Refusal;
-use coravel_types::{GroupId, NodeId, OperatorId, Slot};
+use coravel_types::{GroupId, MIN_COLUMN_COUNT, NodeId, OperatorId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// An estimate of one projection's header and block rounding.
-const PROJECTION_OVERHEAD_BYTES: u128 = 4096;
-/// `live_bytes` is that of the shortest slot. The longest has about 1% more.
+/// The most that a record's header and its rounding to a block add to a projection.
+const RECORD_OVERHEAD_BYTES: usize = 384 + 4095;
+/// The key stripe, the last data stripe and the recovery record, which even one byte needs.
+const MIN_STRIPE_COUNT: usize = 3;
+/// `live_bytes` is that of the shortest slot. The longest has 0.9% more in full default stripes.
 const LONGEST_SLOT_PERCENT: u128 = 102;
+
+/// Returns the most that a small projection of `slot` occupies beyond its part of `live_bytes`.
+/// A slot's blocks exceed the shortest slot's by a constant, not by a share.
+fn compute_projection_overhead(slot: Slot) -> u128 {
+    let sizes = Slot::ALL.map(|slot| slot.get_block_size(MIN_COLUMN_COUNT));
+    let excess = sizes[slot.to_index()] - sizes.into_iter().min().unwrap_or_default();
+    (RECORD_OVERHEAD_BYTES + MIN_STRIPE_COUNT * excess) as u128
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum FillLimit {
@@ -107,7 +117,7 @@ impl MapEdit<'_> {
             let capacity_bytes = self.get_capacity(id, health);
             // After a restore below level 7, the data that a node gains may be part of `used_bytes`.
             let used_bytes = self
-                .estimate_used_bytes(id, health)
+                .estimate_used_bytes(id, slot, health)
                 .filter(|_| !is_restored || fill_limit != FillLimit::Capacity)
                 .map_or(0, |used_bytes| used_bytes + usage.gained_bytes);
             let estimated_bytes =
@@ -140,7 +150,7 @@ impl MapEdit<'_> {
             max_fill_percent,
             nodes: nodes.map(build_limit).collect(),
             group_bytes: groups()
-                .map(|group| self.estimate_group_bytes(group))
+                .map(|group| self.estimate_group_bytes(group, slot))
                 .collect(),
             min_group_bytes: groups()
                 .map(|group| self.view.state.groups.get(group).live_bytes.into())
@@ -173,23 +183,25 @@ impl MapEdit<'_> {
         u128::from(disk_bytes.min(self.map.nodes[&id].registration.capacity_bytes))
     }
 
-    fn estimate_group_bytes(&self, group: GroupId) -> u128 {
+    fn estimate_group_bytes(&self, group: GroupId, slot: Slot) -> u128 {
         let summary = self.view.state.groups.get(group);
         u128::from(summary.live_bytes) * LONGEST_SLOT_PERCENT / 100
-            + u128::from(summary.live_count) * PROJECTION_OVERHEAD_BYTES
+            + u128::from(summary.live_count) * compute_projection_overhead(slot)
     }
 
     /// Returns what node `id` will store once it has copied the groups that it already owns.
-    fn estimate_used_bytes(&self, id: NodeId, health: &ClusterHealth) -> Option<u128> {
+    fn estimate_used_bytes(&self, id: NodeId, slot: Slot, health: &ClusterHealth) -> Option<u128> {
         let groups = health.unreported_groups.get(&id).into_iter().flatten();
-        let group_bytes: u128 = groups.map(|&group| self.estimate_group_bytes(group)).sum();
+        let group_bytes: u128 = groups
+            .map(|&group| self.estimate_group_bytes(group, slot))
+            .sum();
         Some(u128::from(*health.used_bytes.get(&id)?) + group_bytes)
     }
 
     fn estimate_usages(&self, slot: Slot, health: &ClusterHealth) -> BTreeMap<NodeId, NodeUsage> {
         let (state, mut usages) = (&self.view.state, BTreeMap::<NodeId, NodeUsage>::new());
         for (group, assignments) in self.map.list_groups() {
-            let group_bytes = self.estimate_group_bytes(group);
+            let group_bytes = self.estimate_group_bytes(group, slot);
             let owner = assignments[slot.to_index()].owner;
             let usage = usages.entry(owner).or_default();
             usage.owned_bytes += group_bytes;
@@ -212,7 +224,8 @@ impl MapEdit<'_> {
             let estimate_part = |group, part: u64, total: u64| {
                 self.map.get_owner(group, slot)?;
                 let is_source = self.map.list_sources(group, slot).any(|node| node == id);
-                let scaled_bytes = self.estimate_group_bytes(group) * u128::from(part.min(total));
+                let scaled_bytes =
+                    self.estimate_group_bytes(group, slot) * u128::from(part.min(total));
                 (!is_source).then_some(scaled_bytes / u128::from(total.max(1)))
             };
             for (&group, &count) in node.registration.unassigned_groups.iter().flatten() {

@@ -346,6 +346,28 @@ fn replacement_needs_space_for_the_longer_projections_of_its_slot() {
 }
 
 #[test]
+fn replacement_needs_space_for_the_whole_records_of_small_objects() {
+    for object_size in (1..30_000).step_by(1000) {
+        let mut harness = Harness::with_size(1, 1);
+        let map = harness.catalog.machine.get_map();
+        let object = harness.writer.build_manifest(&map, &[0], object_size);
+        let operation = build_put("a", &object, Precondition::None);
+        harness.mutate_now(operation).unwrap();
+        harness.add_operator(6, None, 1);
+        let geometry = object.manifest.segments[0].descriptor.geometry;
+        let size = (geometry.get_projection_size(Slot::ALL[5]) as u64).next_multiple_of(4096);
+        let health = ClusterHealth {
+            disk_bytes: [(build_node_id(6, 0), size - 1)].into(),
+            ..ClusterHealth::default()
+        };
+        let (old, new) = (OperatorId(5), OperatorId(6));
+        let command = AdminCommand::CheckReplacement { old, new };
+        let outcome = run_admin_command(&harness, command, &health);
+        assert!(outcome.is_err(), "object_size={object_size}");
+    }
+}
+
+#[test]
 fn node_that_may_offer_the_fourth_slot_is_not_revoked() {
     let mut leader = Leader::new();
     leader.send_reports_except(&[]);
