@@ -371,6 +371,29 @@ fn token_admits_one_machine_and_only_to_its_own_issuer() {
 }
 
 #[test]
+fn concurrently_added_disks_get_different_ports() {
+    let deployment = Deployment::start("1year");
+    deployment.enrol_party("alpha", "operator enrol alpha --slot 0");
+    let token = deployment.create_token("alpha");
+    deployment.run_command(&deployment.build_join(&token, "first", &["a"]));
+    let disks = ["b", "c", "d", "e"];
+    let children = disks.map(|disk| {
+        let join = deployment.build_disk_addition("first", disk) + " --no-start";
+        let mut command = deployment.workspace.build_command(&join);
+        command.stdout(Stdio::null()).spawn().unwrap()
+    });
+    for mut child in children {
+        assert!(child.wait().unwrap().success());
+    }
+    let addresses = std::collections::BTreeSet::from(disks.map(|disk| {
+        let path = format!("first/etc/coravel/node-{disk}.toml");
+        let text = fs::read_to_string(deployment.workspace.get_path(&path)).unwrap();
+        text.parse::<toml::Table>().unwrap()["node"]["listen_address"].to_string()
+    }));
+    assert_eq!(addresses.len(), disks.len(), "{addresses:?}");
+}
+
+#[test]
 fn gateway_index_is_certified_again_only_on_request() {
     let deployment = Deployment::start("1year");
     let workspace = &deployment.workspace;

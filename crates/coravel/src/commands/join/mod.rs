@@ -3,7 +3,7 @@
 mod gateway;
 mod nodes;
 
-use crate::install::{InstallArguments, Installer, Service};
+use crate::install::{CONFIG_DIRECTORY, InstallArguments, Installer, Service};
 use crate::terminal::{print_diagnostic, print_line};
 use anyhow::{Context, Error, Result, ensure};
 use clap::{ArgGroup, Args};
@@ -106,6 +106,9 @@ impl JoinArguments {
         };
         self.check_options(role)?;
         let installer = Installer::new(&self.install)?;
+        // A concurrent command would choose the same ports. Saving a keyring locks the directory itself.
+        let _lock =
+            coravel_admin::lock_file(&installer.get_path(CONFIG_DIRECTORY).join(".join.lock"))?;
         let processes = match &token {
             Some(token) => self.join_with_token(&installer, role, token).await?,
             None => self.add_disks(&installer).await?,
