@@ -157,6 +157,18 @@ def test_audit_query_names_the_readers_of_an_object_after_their_revocation(clust
     assert query_logs("--object", url, "--until", "2020-01-01T00:00:00Z") == []
 
 
+def test_audit_record_has_every_key_of_a_refused_deletion(cluster, s3, bucket):
+    objects = [{"Key": "a", "ETag": '"0"'}, {"Key": "b"}, {"Key": "c", "VersionId": "invalid"}]
+    s3.put_object(Bucket=bucket, Key="a")
+    s3.delete_objects(Bucket=bucket, Delete={"Objects": objects})
+    limited_client = cluster.create_client(0, cluster.create_key("--write", f"{bucket}/ct/"))
+    with expect_error("AccessDenied"):
+        limited_client.delete_objects(Bucket=bucket, Delete={"Objects": objects})
+    records = [record for record in cluster.read_audit_records() if record["bucket"] == bucket and "keys" in record]
+    actual = [(record["status"], record["keys"], record.get("locked_indexes")) for record in records]
+    assert actual == [(200, ["a", "b", "c"], [0, 2]), (403, ["a", "b", "c"], None)]
+
+
 def test_hospitals_are_isolated(cluster, s3, bucket):
     s3.put_object(Bucket=bucket, Key="k", Body=b"first")
     other_key = cluster.description["second_hospital_s3"]

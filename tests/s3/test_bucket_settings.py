@@ -47,3 +47,9 @@ def test_bucket_is_never_public(s3, raw, bucket):
         s3.put_bucket_acl(Bucket=bucket, ACL="public-read")
     assert s3.get_bucket_policy_status(Bucket=bucket)["PolicyStatus"] == {"IsPublic": False}
     assert raw.send_request("GET", f"/{bucket}", {}).outcome == (403, "AccessDenied")
+
+
+def test_cors_rule_that_could_not_be_read_back_is_refused(s3, bucket):
+    rule = {"ID": "\x1b[1m", "AllowedOrigins": ["*"], "AllowedMethods": ["GET"]}
+    with expect_error("InvalidArgument"):
+        s3.put_bucket_cors(Bucket=bucket, CORSConfiguration={"CORSRules": [rule]})

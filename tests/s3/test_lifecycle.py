@@ -215,6 +215,8 @@ def build_action(action):
         f"<Filter><Prefix>tmp/</Prefix></Filter><Filter/>{ONE_DAY_XML}",
         f"<Filter/><Prefix>tmp/</Prefix>{ONE_DAY_XML}",
         f"<Filter><Prefix>a</Prefix><And><Prefix>b</Prefix></And></Filter>{ONE_DAY_XML}",
+        f"<ID>\x1b[1m</ID><Filter/>{ONE_DAY_XML}",
+        f"<Filter><Prefix>&#27;</Prefix></Filter>{ONE_DAY_XML}",
         f"<Filter><And/></Filter>{ONE_DAY_XML}",
         f"<Filter><Tag/></Filter>{ONE_DAY_XML}",
         f"<Filter><Tag><Key>a</Key></Tag><Tag><Key>b</Key></Tag></Filter>{ONE_DAY_XML}",

@@ -40,7 +40,7 @@ pub fn write_file(path: &Path, content: &[u8], existing_file: ExistingFile) -> i
 }
 
 /// As `write_file`, and gives the file to the user `owner`.
-pub(crate) fn write_owned_file(
+pub fn write_owned_file(
     path: &Path,
     content: &[u8],
     existing_file: ExistingFile,

@@ -6,6 +6,8 @@
 
 use crate::GatewayError;
 use crate::audit_writer::AuditWriter;
+use coravel_types::{MAX_DELETED_KEY_COUNT, MAX_OBJECT_KEY_SIZE};
+use s3s::dto::ObjectIdentifier;
 use serde::Serialize;
 use std::borrow::Cow;
 use std::net::SocketAddr;
@@ -64,7 +66,7 @@ pub(crate) struct AuditRecord {
     /// One for each of `keys`, if any of them names a version.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub version_ids: Vec<Option<String>>,
-    /// The indexes of those of `keys` whose deletion a lock has prevented.
+    /// The indexes of those of `keys` whose deletion has failed, such as for a lock.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub locked_indexes: Vec<usize>,
     /// The version that the request has read, written or named.
@@ -115,6 +117,24 @@ impl AuditRecord {
 
     pub fn set_access_key(&mut self, id: &str) {
         self.access_key = Some(truncate_text(id, MAX_CLAIM_SIZE));
+    }
+
+    /// Records the entries of a DeleteObjects, before any of them is checked.
+    pub fn set_deletions(&mut self, objects: &[ObjectIdentifier]) {
+        let entries = objects.iter().take(MAX_DELETED_KEY_COUNT).map(|object| {
+            let version_id = object.version_id.as_deref().filter(|id| !id.is_empty());
+            let version_id = version_id.map(|id| truncate_text(id, MAX_CLAIM_SIZE));
+            (truncate_text(&object.key, MAX_OBJECT_KEY_SIZE), version_id)
+        });
+        self.set_keys(entries);
+    }
+
+    /// Each key comes with the version that it names.
+    pub fn set_keys(&mut self, entries: impl Iterator<Item = (String, Option<String>)>) {
+        (self.keys, self.version_ids) = entries.unzip();
+        if self.version_ids.iter().all(Option::is_none) {
+            self.version_ids.clear();
+        }
     }
 
     /// Records that the client gets `failure` instead of the response.
@@ -274,13 +294,18 @@ pub(crate) struct AuditWriterHandle {
 }
 
 impl AuditLog {
-    pub fn open(path: &Path) -> Result<(Self, AuditWriterHandle), GatewayError> {
+    /// `owner` is set if root writes another user's log. It gets each file that this process creates.
+    pub fn open(
+        path: &Path,
+        owner: Option<u32>,
+    ) -> Result<(Self, AuditWriterHandle), GatewayError> {
         let (path, health) = (path.to_owned(), Arc::<WriterHealth>::default());
-        let writer =
-            AuditWriter::open(&path, health.clone()).map_err(|cause| GatewayError::AuditOpen {
+        let writer = AuditWriter::open(&path, owner, health.clone()).map_err(|cause| {
+            GatewayError::AuditOpen {
                 path: path.clone(),
                 cause,
-            })?;
+            }
+        })?;
         let (sender, receiver) = mpsc::channel();
         let (completion_sender, completion) = oneshot::channel();
         let thread = thread::Builder::new().name("audit".to_owned());

@@ -3,9 +3,9 @@
 use crate::audit::{AuditLog, AuditRecord, AuditWriterHandle, ResponseFailure};
 use crate::{GatewayConfig, GatewayError};
 use std::fmt::Display;
+use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::time::Instant;
-use std::{fs, io};
 use time::OffsetDateTime;
 
 const SUCCESS_STATUS: u16 = 200;
@@ -30,10 +30,7 @@ impl AuditedAction {
         record.user_id = self.user_id;
         record.bucket = Some(self.bucket.clone());
         record.prefix.clone_from(&self.prefix);
-        (record.keys, record.version_ids) = self.keys.iter().cloned().unzip();
-        if record.version_ids.iter().all(Option::is_none) {
-            record.version_ids.clear();
-        }
+        record.set_keys(self.keys.iter().cloned());
     }
 }
 
@@ -84,21 +81,11 @@ impl CommandAudit {
             path: path.clone(),
             cause,
         };
-        let entry = fs::symlink_metadata(path);
-        if user_id == 0
-            && entry
-                .as_ref()
-                .is_ok_and(|entry| entry.is_symlink() && entry.uid() != 0)
-        {
-            let reason = "it is another user's symbolic link, which root does not follow";
-            return Err(convert_error(io::Error::other(reason)));
-        }
-        let (log, writer) = AuditLog::open(path)?;
-        if user_id == 0 && entry.is_err() {
-            // The gateway could not open a log that belongs to root.
-            let directory = fs::metadata(config.get_data_directory()).map_err(convert_error)?;
-            std::os::unix::fs::lchown(path, Some(directory.uid()), None).map_err(convert_error)?;
-        }
+        // The gateway could not open a log that belongs to root.
+        let directory = (user_id == 0)
+            .then(|| fs::metadata(config.get_data_directory()).or_else(|_| fs::metadata(path)));
+        let directory = directory.transpose().map_err(convert_error)?;
+        let (log, writer) = AuditLog::open(path, directory.map(|directory| directory.uid()))?;
         Ok(Self {
             log,
             writer,

@@ -38,6 +38,7 @@ struct RecordFields {
     method: String,
     bucket: Option<String>,
     key: Option<String>,
+    prefix: Option<String>,
     #[serde(default)]
     keys: Vec<String>,
     copy_source: Option<String>,
@@ -69,6 +70,13 @@ impl AuditFilter {
         })
     }
 
+    /// Whether a command's `prefix` and this filter can select a common key.
+    fn matches_prefix(&self, bucket: &str, prefix: &str) -> bool {
+        let is_within =
+            |object: &ObjectSelector| object.bucket == bucket && object.key.starts_with(prefix);
+        self.matches_object(bucket, prefix) || self.object.as_ref().is_some_and(is_within)
+    }
+
     fn matches_record(&self, record: &RecordFields) -> bool {
         let time = SystemTime::from(record.time);
         let bucket = record.bucket.as_deref().unwrap_or_default();
@@ -80,7 +88,12 @@ impl AuditFilter {
             let is_read = matches!(record.method.as_str(), "GET" | "HEAD");
             ((is_target && is_read) || is_source) && record.may_have_succeeded()
         } else {
-            is_target || is_source || self.matches_object(bucket, "")
+            // A record with keys concerns only those, although it repeats its command's prefix.
+            let prefix = record.prefix.as_ref().filter(|_| record.keys.is_empty());
+            is_target
+                || is_source
+                || self.matches_object(bucket, "")
+                || prefix.is_some_and(|prefix| self.matches_prefix(bucket, prefix))
         };
         matches_access
             && self.since.is_none_or(|since| since <= time)
@@ -146,4 +159,33 @@ fn corrected_record_is_replaced_and_damaged_line_is_reported() {
     let log = format!("{corrected}\n{{\"time\n{kept}\n{correction}\n");
     assert_eq!(query.add_log(log.as_bytes()).unwrap(), [2]);
     assert_eq!(query.into_records(), [kept]);
+}
+
+#[test]
+fn erasure_of_a_prefix_matches_each_query_that_overlaps_it() {
+    use crate::audit::AuditRecord;
+    let mut record = AuditRecord::new(OffsetDateTime::UNIX_EPOCH, None, "COMMAND".into());
+    (record.bucket, record.prefix) = (Some("scans".into()), Some("ct/1/".into()));
+    let log = serde_json::to_vec(&record).unwrap();
+    for (bucket, key, is_prefix, expected_count) in [
+        ("scans", "ct/1/", true, 1),
+        ("scans", "ct/", true, 1),
+        ("scans", "ct/1/a", true, 1),
+        ("scans", "ct/1/a", false, 1),
+        ("scans", "ct/", false, 0),
+        ("scans", "ct/2/", true, 0),
+        ("other", "ct/1/a", false, 0),
+    ] {
+        let (bucket, key) = (bucket.to_owned(), key.to_owned());
+        let mut query = AuditQuery::new(AuditFilter {
+            object: Some(ObjectSelector {
+                bucket,
+                key: key.clone(),
+                is_prefix,
+            }),
+            ..AuditFilter::default()
+        });
+        query.add_log(&log[..]).unwrap();
+        assert_eq!(query.into_records().len(), expected_count, "{key}");
+    }
 }

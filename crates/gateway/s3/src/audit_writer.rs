@@ -3,6 +3,7 @@
 //! The records that arrive during one sync share the next one.
 
 use crate::audit::{AuditEntry, AuditRecord, WriterHealth};
+use coravel_runtime::private_file::{ExistingFile, write_owned_file};
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -25,14 +26,37 @@ const MAX_LINE_SIZE: u64 = 8 << 20;
 
 type SyncFunction = fn(&File) -> io::Result<()>;
 
-fn open_file(path: &Path) -> io::Result<File> {
-    open_file_with_sync(path, File::sync_all)
+fn open_file(path: &Path, owner: Option<u32>) -> io::Result<File> {
+    open_file_with_sync(path, owner, File::sync_all)
 }
 
-fn open_file_with_sync(path: &Path, sync_directory: SyncFunction) -> io::Result<File> {
+/// Opens the log of the user `owner` as root. A new file has that owner before it has its name.
+fn open_owned_file(path: &Path, options: &OpenOptions, owner: u32) -> io::Result<File> {
+    match fs::symlink_metadata(path) {
+        Ok(entry) if entry.is_symlink() && entry.uid() != 0 => {
+            let reason = "it is another user's symbolic link, which root does not follow";
+            return Err(io::Error::other(reason));
+        }
+        Ok(_) => {}
+        Err(_) => match write_owned_file(path, b"", ExistingFile::Refuse, Some(owner)) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            result => result?,
+        },
+    }
+    options.open(path)
+}
+
+fn open_file_with_sync(
+    path: &Path,
+    owner: Option<u32>,
+    sync_directory: SyncFunction,
+) -> io::Result<File> {
     let mut options = OpenOptions::new();
-    options.read(true).append(true).create(true).mode(0o600);
-    let mut file = options.open(path)?;
+    options.read(true).append(true).mode(0o600);
+    let mut file = match owner {
+        Some(owner) => open_owned_file(path, &options, owner)?,
+        None => options.create(true).open(path)?,
+    };
     if file.metadata()?.is_file() {
         sync_directory_entry(path, sync_directory)?;
     }
@@ -66,6 +90,7 @@ fn sync_directory_entry(path: &Path, sync_directory: SyncFunction) -> io::Result
 
 pub(crate) struct AuditWriter {
     path: PathBuf,
+    owner: Option<u32>,
     file: File,
     health: Arc<WriterHealth>,
     /// Lines that `file` lacks.
@@ -74,14 +99,15 @@ pub(crate) struct AuditWriter {
     unsynced_lines: Vec<u8>,
     unsynced_offset: u64,
     sync_file: SyncFunction,
-    open_file: fn(&Path) -> io::Result<File>,
+    open_file: fn(&Path, Option<u32>) -> io::Result<File>,
 }
 
 impl AuditWriter {
-    pub fn open(path: &Path, health: Arc<WriterHealth>) -> io::Result<Self> {
+    pub fn open(path: &Path, owner: Option<u32>, health: Arc<WriterHealth>) -> io::Result<Self> {
         Ok(Self {
             path: path.to_owned(),
-            file: open_file(path)?,
+            owner,
+            file: open_file(path, owner)?,
             health,
             unwritten_lines: Vec::new(),
             unsynced_lines: Vec::new(),
@@ -195,7 +221,7 @@ impl AuditWriter {
     fn open_rotated_file(&mut self) -> io::Result<()> {
         let mut attempt_count = 1;
         self.file = loop {
-            match (self.open_file)(&self.path) {
+            match (self.open_file)(&self.path, self.owner) {
                 Err(error)
                     if error.kind() == io::ErrorKind::PermissionDenied
                         && attempt_count < MAX_OPEN_ATTEMPT_COUNT =>
@@ -249,7 +275,7 @@ impl AuditWriter {
 
     fn recover_from_failure(&mut self) -> io::Result<()> {
         // Reopening also terminates a partial line that could not be removed.
-        self.file = open_file(&self.path)?;
+        self.file = open_file(&self.path, self.owner)?;
         self.commit_lines()?;
         self.health.is_failing.store(false, Ordering::Relaxed);
         tracing::info!("the audit log is writable again");
@@ -287,7 +313,7 @@ mod tests {
 
     fn open_writer() -> (TempDir, AuditWriter) {
         let directory = TempDir::new().unwrap();
-        let writer = AuditWriter::open(&directory.path().join("log"), Arc::default());
+        let writer = AuditWriter::open(&directory.path().join("log"), None, Arc::default());
         (directory, writer.unwrap())
     }
 
@@ -303,7 +329,7 @@ mod tests {
         let [link, target] = ["link", "logs/audit"].map(|name| directory.path().join(name));
         fs::create_dir(target.parent().unwrap()).unwrap();
         std::os::unix::fs::symlink(target, &link).unwrap();
-        let result = open_file_with_sync(&link, |directory| {
+        let result = open_file_with_sync(&link, None, |directory| {
             let descriptor = std::os::fd::AsRawFd::as_raw_fd(directory);
             assert!(Path::new(&format!("/proc/self/fd/{descriptor}/audit")).is_file());
             Err(io::ErrorKind::StorageFull.into())
@@ -406,12 +432,25 @@ mod tests {
     }
 
     #[test]
+    fn file_after_a_rotation_belongs_to_the_owner() {
+        let (_directory, mut writer) = open_writer();
+        // Only root can give a file to another user.
+        let user_id = rustix::process::geteuid().as_raw();
+        let owner = if user_id == 0 { 65_534 } else { user_id };
+        writer.owner = Some(owner);
+        fs::remove_file(&writer.path).unwrap();
+        append_text(&mut writer, "{1}\n");
+        assert_eq!(fs::read_to_string(&writer.path).unwrap(), "{1}\n");
+        assert_eq!(fs::metadata(&writer.path).unwrap().uid(), owner);
+    }
+
+    #[test]
     fn rotation_may_set_the_owner_of_the_new_file_late() {
         static ATTEMPT_COUNT: AtomicU32 = AtomicU32::new(0);
         let (_directory, mut writer) = open_writer();
-        writer.open_file = |path| match ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed) {
+        writer.open_file = |path, owner| match ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed) {
             ..3 => Err(io::ErrorKind::PermissionDenied.into()),
-            _ => open_file(path),
+            _ => open_file(path, owner),
         };
         fs::remove_file(&writer.path).unwrap();
         append_text(&mut writer, "{1}\n");
@@ -424,7 +463,7 @@ mod tests {
         let (_directory, writer) = open_writer();
         for (content, is_log) in [("\"sent_bytes\":4}\n{}\n", true), ("key = 1\n", false)] {
             fs::write(&writer.path, content).unwrap();
-            assert_eq!(open_file(&writer.path).is_ok(), is_log);
+            assert_eq!(open_file(&writer.path, None).is_ok(), is_log);
         }
     }
 }

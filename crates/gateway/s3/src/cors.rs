@@ -33,6 +33,10 @@ impl CorsRule {
             expose_headers: rule.expose_headers.unwrap_or_default(),
             max_age_seconds: rule.max_age_seconds,
         };
+        let texts = rule.id.iter().chain(&rule.allowed_origins);
+        texts
+            .chain(&rule.allowed_headers)
+            .try_for_each(|text| crate::http::check_xml_text(text))?;
         let is_method = |name: &str| matches!(name, "GET" | "HEAD" | "PUT" | "POST" | "DELETE");
         if let Some(name) = rule.allowed_methods.iter().find(|name| !is_method(name)) {
             return Err(s3_error!(

@@ -71,7 +71,7 @@ pub async fn run_gateway(
         let current = tls_config.insert(Arc::new(ArcSwap::new(load_tls_config(files)?)));
         background_tasks.spawn(watch_tls_config(files.clone(), current.clone()));
     }
-    let (audit_log, audit_writer) = AuditLog::open(&config.audit_log_file)?;
+    let (audit_log, audit_writer) = AuditLog::open(&config.audit_log_file, None)?;
     background_tasks.spawn(audit_log.clone().detect_stalls());
     let listener = bind_listener(config.listen_address)?;
     let record = SafetyRecord::open(&config, &context.endpoint).await?;

@@ -13,7 +13,6 @@ use crate::http::{
 };
 use Target::{AnyPart, ListedPrefix};
 use coravel_client::Client;
-use coravel_types::MAX_OBJECT_KEY_SIZE;
 use futures::future::join;
 use hyper::HeaderMap;
 use s3s::access::{S3Access, S3AccessContext};
@@ -498,6 +497,7 @@ impl S3Access for AccessPolicy {
     async fn delete_objects(&self, request: &mut S3Request<DeleteObjectsInput>) -> S3Result {
         let (caller, input) = (Caller::from_request(request)?, &request.input);
         let state = RequestState::from_extensions(&request.extensions)?;
+        state.update_record(|record| record.set_deletions(&input.delete.objects));
         let rights = Vec::from_iter(list_header_rights(&state.head.headers).chain([Right::Write]));
         for object in &input.delete.objects {
             // The outcome of a condition describes the object.
@@ -505,13 +505,7 @@ impl S3Access for AccessPolicy {
                 || object.size.is_some()
                 || object.last_modified_time.is_some();
             for &right in rights.iter().chain(is_conditional.then_some(&Right::Read)) {
-                caller
-                    .check_right(right, &input.bucket, Resource::Key(&object.key))
-                    .inspect_err(|_| {
-                        let key =
-                            &object.key[..object.key.floor_char_boundary(MAX_OBJECT_KEY_SIZE)];
-                        state.update_record(|record| record.keys = vec![key.to_owned()]);
-                    })?;
+                caller.check_right(right, &input.bucket, Resource::Key(&object.key))?;
             }
         }
         Ok(())

@@ -98,6 +98,24 @@ fn edit_document(body: &mut s3s::Body, edit: impl FnOnce(&str) -> String) {
     }
 }
 
+/// Whether XML 1.0 can represent `text`.
+pub(crate) fn is_xml_text(text: &str) -> bool {
+    let is_allowed =
+        |character| matches!(character, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..);
+    text.chars().all(is_allowed)
+}
+
+/// Refuses a setting's `text` if a client could not read it back.
+pub(crate) fn check_xml_text(text: &str) -> S3Result {
+    let create_error = || {
+        s3_error!(
+            InvalidArgument,
+            "{text:?} has a character that XML 1.0 forbids"
+        )
+    };
+    is_xml_text(text).then_some(()).ok_or_else(create_error)
+}
+
 /// Returns the `Code` of an error document, the only form in which s3s reports its own errors.
 pub(super) fn find_error_code(response: &HttpResponse) -> Option<String> {
     if response.status().as_u16() < 400 {

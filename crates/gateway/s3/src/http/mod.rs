@@ -24,6 +24,7 @@ mod wait_sampler;
 pub(crate) use arrival::StallMonitor;
 pub(crate) use connection::{HttpServer, bind_listener};
 pub(crate) use connection_limit::{ConnectionLimit, ConnectionShares};
+pub(crate) use documents::{check_xml_text, is_xml_text};
 pub(crate) use form::FormFields;
 pub(crate) use handler::RequestHandler;
 #[cfg(test)]

@@ -34,9 +34,7 @@ const MAX_STORED_HEADERS_SIZE: usize = 4096;
 
 /// Returns a key for a response that only repeats it, unless XML 1.0 cannot represent it.
 pub(super) fn filter_xml_key(key: String) -> Option<String> {
-    let is_allowed =
-        |character| matches!(character, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..);
-    key.chars().all(is_allowed).then_some(key)
+    crate::http::is_xml_text(&key).then_some(key)
 }
 
 pub(super) fn create_name(bucket: &str, key: &str) -> ObjectName {

@@ -195,38 +195,36 @@ async fn delete_entries(
         .try_collect()
         .await?;
     let (mut deletions, mut deleted, mut failures) = (Vec::new(), Vec::new(), Vec::new());
-    for (object, result) in delete.objects.into_iter().zip(results) {
+    let (mut deletion_indexes, mut failed_indexes) = (Vec::new(), Vec::new());
+    for (index, (object, result)) in delete.objects.into_iter().zip(results).enumerate() {
         match result {
-            Ok((version, Some(precondition))) => deletions.push(Deletion {
-                key: object.key,
-                version,
-                precondition,
-                bypasses_governance: bypass_governance_retention == Some(true),
-            }),
+            Ok((version, Some(precondition))) => {
+                deletion_indexes.push(index);
+                deletions.push(Deletion {
+                    key: object.key,
+                    version,
+                    precondition,
+                    bypasses_governance: bypass_governance_retention == Some(true),
+                });
+            }
             Ok((version, None)) => deleted.push(DeletedObject {
                 key: filter_xml_key(object.key),
                 version_id: version.map(|name| name.to_string()),
                 ..DeletedObject::default()
             }),
-            Err(error) => failures.push((object.key, object.version_id, error)),
+            Err(error) => {
+                failures.push((object.key, object.version_id, error));
+                failed_indexes.push(index);
+            }
         }
     }
     let format_version = |deletion: &Deletion| deletion.version.map(|name| name.to_string());
     let state = RequestState::from_extensions(&request.extensions)?;
-    state.update_record(|record| {
-        record.keys = deletions
-            .iter()
-            .map(|deletion| deletion.key.clone())
-            .collect();
-        if deletions.iter().any(|deletion| deletion.version.is_some()) {
-            record.version_ids = deletions.iter().map(format_version).collect();
-        }
-    });
+    state.update_record(|record| record.locked_indexes.clone_from(&failed_indexes));
     let commit = operations
         .client
         .delete_versions(&bucket, deletions.clone());
     let outcome = commit.await.into_s3()?;
-    let mut locked_indexes = Vec::new();
     for (index, deletion) in deletions.into_iter().enumerate() {
         match describe_deletion(deletion.version, outcome.deletions[index], outcome.name) {
             Ok(entry) => deleted.push(DeletedObject {
@@ -236,11 +234,12 @@ async fn delete_entries(
             Err(error) => {
                 let version_id = format_version(&deletion);
                 failures.push((deletion.key, version_id, error));
-                locked_indexes.push(index);
+                failed_indexes.push(deletion_indexes[index]);
             }
         }
     }
-    state.update_record(|record| record.locked_indexes = locked_indexes);
+    failed_indexes.sort_unstable();
+    state.update_record(|record| record.locked_indexes = failed_indexes);
     let errors = failures
         .into_iter()
         .map(|(key, version_id, error)| KeyError {

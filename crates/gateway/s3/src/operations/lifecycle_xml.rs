@@ -2,6 +2,7 @@
 
 use super::attributes::convert_exact_time;
 use super::tagging::{MAX_TAG_COUNT, format_tag_set, parse_tag_set};
+use crate::http::check_xml_text;
 use crate::lifecycle::{Expiration, Filter, NoncurrentExpiration, Rule};
 use coravel_client::MAX_RETAINED_VERSION_COUNT;
 use coravel_types::MAX_OBJECT_KEY_SIZE;
@@ -260,6 +261,10 @@ pub(super) fn parse_rules(input: Vec<LifecycleRule>) -> S3Result<Vec<Rule>> {
             InvalidRequest,
             "a bucket has 1 to {MAX_RULE_COUNT} lifecycle rules, of {MAX_RULES_SIZE} bytes at most"
         ));
+    }
+    for rule in &rules {
+        check_xml_text(&rule.id)?;
+        check_xml_text(&rule.filter.prefix)?;
     }
     let mut ids = HashSet::new();
     if !rules
