@@ -7,6 +7,8 @@ use coravel_protocol::query::ScanSealedKeys;
 use coravel_rpc::{CatalogClient, CatalogError};
 use futures::future::join_all;
 use std::collections::VecDeque;
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// Sealed keys are base64url text with a uniform first character, so these divide them equally.
 const QUARTER_BOUNDS: [&str; 3] = ["F", "V", "k"];
@@ -15,6 +17,14 @@ const MAX_QUERY_COUNT: usize = QUARTER_BOUNDS.len() + 1;
 const MIN_DIVIDED_KEY_COUNT: usize = 512;
 /// A scan ends after so many consecutive rounds in which the catalog was unavailable.
 const MAX_FAILED_ROUND_COUNT: usize = 3;
+/// Half of a query's timeout. The queries of a round share one link, so they time out together.
+const MAX_ROUND_DURATION: Duration = Duration::from_secs(5);
+
+/// Returns the size of the round after one of `query_count` queries that took `duration`.
+fn choose_query_count(query_count: usize, duration: Duration) -> usize {
+    let count = query_count as f64 * MAX_ROUND_DURATION.div_duration_f64(duration);
+    (count as usize).clamp(1, MAX_QUERY_COUNT)
+}
 
 /// Sealed keys of one kind.
 pub(crate) type ScanPage = (KeyKind, Vec<String>);
@@ -32,6 +42,7 @@ pub(crate) struct Scanner {
     /// position follows every page, so a catalog that has lost the state of one refuses it.
     pub cursor: Option<FeedCursor>,
     ranges: VecDeque<KeyRange>,
+    query_count: usize,
 }
 
 impl Scanner {
@@ -44,6 +55,7 @@ impl Scanner {
         Self {
             cursor: None,
             ranges: ranges.into(),
+            query_count: 1,
         }
     }
 
@@ -55,7 +67,8 @@ impl Scanner {
     ) -> Result<Vec<ScanPage>> {
         let mut failed_round_count = 0;
         loop {
-            let queries = self.ranges.iter().take(MAX_QUERY_COUNT).map(|range| {
+            let started_at = Instant::now();
+            let queries = self.ranges.iter().take(self.query_count).map(|range| {
                 catalog.run_query(ScanSealedKeys {
                     bucket: bucket.bucket.clone(),
                     name_key_id: bucket.name_key.get_id(),
@@ -65,6 +78,10 @@ impl Scanner {
                 })
             });
             let results = join_all(queries).await;
+            // A failed round does not show how long its replies need.
+            let is_complete = results.iter().all(|result| result.is_ok());
+            let measured_count = if is_complete { results.len() } else { 0 };
+            self.query_count = choose_query_count(measured_count, started_at.elapsed());
             failed_round_count += 1;
             match self.accept_round(results) {
                 Err(CatalogError::Unavailable { .. })
@@ -153,6 +170,17 @@ mod tests {
     use coravel_types::CommitIndex;
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
+
+    #[test]
+    fn round_fits_its_timeout_on_a_slow_link() {
+        for (page_ms, expected_count) in [(0, 4), (1000, 4), (2000, 2), (4200, 1), (9000, 1)] {
+            for query_count in 1..=MAX_QUERY_COUNT {
+                let duration = Duration::from_millis(page_ms * query_count as u64);
+                assert_eq!(choose_query_count(query_count, duration), expected_count);
+                assert_eq!(choose_query_count(0, duration), 1);
+            }
+        }
+    }
 
     #[test]
     fn each_key_is_read_once_despite_errors_and_changes_of_branch() {
