@@ -162,6 +162,23 @@ def test_key_without_max_retention_cannot_replace_the_default_retention(cluster,
     assert list_versions(s3, bucket) == [("k", version_id)]
 
 
+def test_audit_log_has_the_values_of_each_lock(cluster, s3, bucket):
+    version = put_locked_version(s3, bucket, "GOVERNANCE")
+    s3.put_object_retention(**version, **BYPASS, Retention={"Mode": "COMPLIANCE", "RetainUntilDate": DATE})
+    s3.put_object_legal_hold(**version, LegalHold={"Status": "ON"})
+    rule = {"DefaultRetention": {"Mode": "GOVERNANCE", "Years": 2}}
+    configuration = {"ObjectLockEnabled": "Enabled", "Rule": rule}
+    s3.put_object_lock_configuration(Bucket=bucket, ObjectLockConfiguration=configuration)
+    date = {"retain-until-date": DATE.strftime("%Y-%m-%dT%H:%M:%S.000Z")}
+    records = [record for record in cluster.read_audit_records() if record["bucket"] == bucket]
+    assert [record.get("lock") for record in records[1:]] == [
+        {"mode": "GOVERNANCE"} | date,
+        {"mode": "COMPLIANCE"} | date,
+        {"legal-hold": "ON"},
+        {"mode": "GOVERNANCE", "years": "2"},
+    ]
+
+
 def test_limit_in_years_allows_an_equal_default_retention(cluster, bucket):
     client = cluster.create_client(0, cluster.create_key("--configure", bucket, "--max-retention", "10years"))
 

@@ -10,6 +10,7 @@ use coravel_types::{MAX_DELETED_KEY_COUNT, MAX_OBJECT_KEY_SIZE};
 use s3s::dto::ObjectIdentifier;
 use serde::Serialize;
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
@@ -72,6 +73,9 @@ pub(crate) struct AuditRecord {
     /// The version that the request has read, written or named.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version_id: Option<String>,
+    /// The lock that the request sets, which a hospital needs if a restore of the catalog loses it.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub lock: BTreeMap<&'static str, String>,
     /// The listed keys whose metadata failed authentication.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unauthentic_keys: Vec<String>,
@@ -105,6 +109,7 @@ impl AuditRecord {
             version_ids: Vec::new(),
             locked_indexes: Vec::new(),
             version_id: None,
+            lock: BTreeMap::new(),
             unauthentic_keys: Vec::new(),
             copy_source: None,
             status: None,

@@ -6,13 +6,14 @@ use super::versioning::{convert_version_error, lookup_version, parse_version_id}
 use super::{Operations, Reply};
 use crate::access::{Caller, Resource, Right};
 use crate::error::{IntoS3Result, create_custom_error};
-use crate::http::get_header_text;
+use crate::http::{RequestState, get_header_text};
 use coravel_client::{
     BucketChange, BucketVersioning, Client, ClientError, ObjectName, Refusal, Retention,
     RetentionMode, RetentionPeriod, VersionChange, VersionLock,
 };
 use coravel_runtime::read_wall_clock_ms;
 use hyper::StatusCode;
+use hyper::http::Extensions;
 use s3s::dto::*;
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 use std::time::Duration;
@@ -102,6 +103,15 @@ fn parse_lock<'a>(get_value: impl Fn(&str) -> Option<&'a str>) -> S3Result<Optio
     Ok((lock != VersionLock::default()).then_some(lock))
 }
 
+/// Adds `fields` to the request's audit record, without the prefix of a header's name.
+fn record_lock(extensions: &Extensions, fields: Vec<(&'static str, String)>) -> S3Result {
+    let fields = fields
+        .into_iter()
+        .map(|(name, value)| (name.trim_start_matches("x-amz-object-lock-"), value));
+    RequestState::from_extensions(extensions)?.update_record(|record| record.lock.extend(fields));
+    Ok(())
+}
+
 /// Returns the lock that a write to `bucket` requests. It is checked before the body is read.
 pub(super) async fn resolve_lock<T>(
     client: &Client,
@@ -113,6 +123,7 @@ pub(super) async fn resolve_lock<T>(
     let Some(lock) = parse_lock(get_value)? else {
         return Ok(None);
     };
+    record_lock(&request.extensions, format_lock(lock))?;
     if let Some(retention) = lock.retention {
         check_retention(&Caller::from_request(request)?, retention)?;
     }
@@ -238,6 +249,12 @@ pub(super) async fn put_object_lock_configuration(
     }
     let retention = rule.map(parse_default_retention).transpose()?;
     if let Some(retention) = retention {
+        let period = match retention.period {
+            RetentionPeriod::Days(count) => ("days", count.to_string()),
+            RetentionPeriod::Years(count) => ("years", count.to_string()),
+        };
+        let mode = (MODE_HEADER, format_mode(retention.mode).to_owned());
+        record_lock(&request.extensions, vec![mode, period])?;
         caller.check_retention(match retention.period {
             // `--max-retention` does not round years up to whole days.
             RetentionPeriod::Years(count) => YEAR * count,
@@ -319,6 +336,11 @@ pub(super) async fn put_object_retention(
             until_unix_ms: parse_retention_date(date),
         }),
     };
+    let lock = VersionLock {
+        retention,
+        ..VersionLock::default()
+    };
+    record_lock(&request.extensions, format_lock(lock))?;
     if let Some(retention) = retention {
         check_retention(&caller, retention)?;
     }
@@ -364,6 +386,8 @@ pub(super) async fn put_object_legal_hold(
         .legal_hold
         .and_then(|hold| parse_legal_hold(hold.status?.as_str()));
     let is_on = is_on.ok_or_else(|| s3_error!(MalformedXML, "Status must be ON or OFF"))?;
+    let hold = (LEGAL_HOLD_HEADER, format_legal_hold(is_on).to_owned());
+    record_lock(&request.extensions, vec![hold])?;
     if !is_on {
         // Otherwise a stolen key could release the hold and then delete the version.
         caller.check_right(
