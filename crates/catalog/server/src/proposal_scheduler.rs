@@ -10,6 +10,8 @@ use coravel_protocol::versions::VersionOperation;
 use coravel_transport::Party;
 use coravel_types::HospitalId;
 use std::collections::VecDeque;
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// An entry takes no more commands once it has this many rows, or `MAX_ENTRY_SIZE_BYTES`.
 const MAX_ENTRY_ROW_COUNT: usize = 1000;
@@ -82,7 +84,10 @@ pub fn count_operation_rows(operation: &Operation) -> usize {
 
 struct Queue<T> {
     id: QueueId,
-    proposals: VecDeque<(ProposalCost, T)>,
+    /// Each has the time of its arrival.
+    proposals: VecDeque<(Instant, ProposalCost, T)>,
+    /// The sum of their weights.
+    weight: u64,
     /// The virtual time at which the first of `proposals` is due.
     due_time: u64,
 }
@@ -108,17 +113,32 @@ impl<T> ProposalScheduler<T> {
         self.queues.iter().all(|queue| queue.proposals.is_empty())
     }
 
-    pub fn push_proposal(&mut self, id: QueueId, cost: ProposalCost, proposal: T) {
+    pub fn push_proposal(&mut self, id: QueueId, cost: ProposalCost, proposal: T, now: Instant) {
         let index = self.queues.iter().position(|queue| queue.id == id);
         let index = index.unwrap_or_else(|| {
             self.queues.push(Queue {
                 id,
                 proposals: VecDeque::new(),
+                weight: 0,
                 due_time: self.virtual_time,
             });
             self.queues.len() - 1
         });
-        self.queues[index].proposals.push_back((cost, proposal));
+        let queue = &mut self.queues[index];
+        queue.proposals.push_back((now, cost, proposal));
+        queue.weight += cost.compute_weight();
+    }
+
+    /// Returns the age of the queue's oldest proposal if the queues together exceed the next entry,
+    /// and this one exceeds its share of it. A shorter queue is old only because a commit is slow.
+    pub fn find_excess_age(&self, id: QueueId, now: Instant) -> Option<Duration> {
+        let queue = self.queues.iter().find(|queue| queue.id == id)?;
+        let weights = self.queues.iter().map(|queue| queue.weight);
+        let waiting_count = weights.clone().filter(|&weight| weight > 0).count() as u64;
+        let entry_weight = MAX_ENTRY_ROW_COUNT as u64;
+        let (queued_at, ..) = queue.proposals.front()?;
+        (weights.sum::<u64>() > entry_weight && queue.weight * waiting_count > entry_weight)
+            .then(|| now - *queued_at)
     }
 
     /// Removes the proposals of the next entry, in the order of the log.
@@ -142,7 +162,8 @@ impl<T> ProposalScheduler<T> {
         let queue = queues
             .filter(|queue| !queue.proposals.is_empty())
             .min_by_key(|queue| (queue.id != QueueId::TRUST, queue.due_time))?;
-        let (cost, proposal) = queue.proposals.pop_front()?;
+        let (_, cost, proposal) = queue.proposals.pop_front()?;
+        queue.weight -= cost.compute_weight();
         if queue.id != QueueId::TRUST {
             self.virtual_time = self.virtual_time.max(queue.due_time);
             queue.due_time = self.virtual_time + cost.compute_weight();
@@ -166,7 +187,7 @@ mod tests {
             size_bytes: 15 * row_count,
         };
         for index in 0..count {
-            scheduler.push_proposal(id, cost, (id, index));
+            scheduler.push_proposal(id, cost, (id, index), Instant::now());
         }
     }
 
@@ -183,7 +204,7 @@ mod tests {
                 row_count,
                 size_bytes,
             };
-            (0..2000).for_each(|index| scheduler.push_proposal(FIRST, cost, index));
+            (0..2000).for_each(|index| scheduler.push_proposal(FIRST, cost, index, Instant::now()));
             assert_eq!(scheduler.take_entry(), Vec::from_iter(0..expected_count));
         }
     }
@@ -216,6 +237,22 @@ mod tests {
             assert!((1000 * next_indexes[0]).abs_diff(next_indexes[1]) <= 1000);
         }
         assert_eq!(next_indexes, [20, 20_000]);
+    }
+
+    #[test]
+    fn only_a_queue_beyond_its_share_of_a_full_entry_is_an_excess() {
+        let mut scheduler = Scheduler::default();
+        let list_excesses = |scheduler: &Scheduler| {
+            let later = Instant::now() + Duration::from_secs(60);
+            [FIRST, SECOND].map(|id| scheduler.find_excess_age(id, later).is_some())
+        };
+        push_proposals(&mut scheduler, FIRST, 900, 1);
+        push_proposals(&mut scheduler, SECOND, 100, 1);
+        assert_eq!(list_excesses(&scheduler), [false, false]);
+        push_proposals(&mut scheduler, FIRST, 100, 1);
+        assert_eq!(list_excesses(&scheduler), [true, false]);
+        scheduler.take_entry();
+        assert_eq!(list_excesses(&scheduler), [false, false]);
     }
 
     #[test]

@@ -364,6 +364,7 @@ impl StateMachine {
             position: self.get_branch_position(),
             date_unix_ms: record.date_unix_ms,
             versions: record.versions,
+            ..Acknowledgement::default()
         }))
     }
 

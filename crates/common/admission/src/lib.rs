@@ -4,6 +4,7 @@
 //! A [`FairQueue`] bounds the work in progress. A [`MemoryPool`] bounds buffers, and a
 //! [`BufferWindow`] sizes one transfer's buffers by its speed. `journal/admission.md` has the design.
 
+mod adaptive_limit;
 mod memory;
 mod queue;
 mod window;
@@ -46,6 +47,8 @@ pub enum Overloaded {
     QueueTimeout { timeout: Duration },
     #[error("the write waits for an earlier one, and delays the caller's queued requests")]
     BlockedWrite,
+    #[error("storage nodes are at their concurrency limit")]
+    BusyNodes,
     #[error("{size} more bytes exceed the caller's share of the memory")]
     MemoryShare { size: usize },
 }

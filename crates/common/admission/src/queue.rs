@@ -1,5 +1,6 @@
 //! Bounds the work in progress, and refuses a tenant's requests if its queue is old and slow.
 
+use crate::adaptive_limit::AdaptiveLimit;
 use crate::{Overloaded, Tenant};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -15,6 +16,8 @@ const LIGHT_TENANT_DIVISOR: usize = 8;
 /// A tenant is not refused while its waiting transfers need at most this long at its measured rate.
 /// The shortest default timeout of a common SDK is 30 s.
 const MAX_EXPECTED_WAIT: Duration = Duration::from_secs(25);
+/// A request of the highest priority is refused at this multiple of the queue's limits.
+const MAX_PRIORITY_FACTOR: f64 = 3.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct QueueLimits {
@@ -34,6 +37,10 @@ pub struct FairQueue(Arc<Mutex<QueueState>>);
 
 struct QueueState {
     limits: QueueLimits,
+    /// `limits.capacity`, or `adaptive_limit` at the last arrival if that is less.
+    capacity: usize,
+    /// `None` until `FairQueue::record_overload`.
+    adaptive_limit: Option<AdaptiveLimit>,
     running_weight: usize,
     next_id: u64,
     /// Only the tenants that have running weight or waiters.
@@ -77,11 +84,12 @@ pub struct QueuePermit {
 }
 
 impl QueueState {
-    fn check_age(&self, tenant: &Tenant, now: Instant) -> Result<(), Overloaded> {
+    fn check_age(&self, tenant: &Tenant, priority: u8, now: Instant) -> Result<(), Overloaded> {
+        let factor = 1.0 + (MAX_PRIORITY_FACTOR - 1.0) * f64::from(priority) / f64::from(u8::MAX);
         if let Some(tenant) = self.tenants.get(tenant)
-            && tenant.waiters.len() >= self.limits.min_waiting_count
+            && tenant.waiters.len() as f64 >= self.limits.min_waiting_count as f64 * factor
             && let Some((_, oldest)) = tenant.waiters.first_key_value()
-            && now - oldest.queued_at > self.limits.max_age
+            && now - oldest.queued_at > self.limits.max_age.mul_f64(factor)
         {
             let age = now - oldest.queued_at;
             let transferred_size = tenant.transferred_size - oldest.initial_transferred_size;
@@ -93,8 +101,14 @@ impl QueueState {
         Ok(())
     }
 
+    fn update_capacity(&mut self, now: Instant) {
+        if let Some(limit) = &self.adaptive_limit {
+            self.capacity = limit.compute_limit(now).min(self.limits.capacity);
+        }
+    }
+
     fn start_waiters(&mut self) {
-        let capacity = self.limits.capacity;
+        let capacity = self.capacity;
         loop {
             // Resumed requests can take one tenant beyond the capacity.
             let weights = self.tenants.values().map(|tenant| tenant.running_weight);
@@ -129,6 +143,8 @@ impl FairQueue {
     pub fn new(limits: QueueLimits) -> Self {
         Self(Arc::new(Mutex::new(QueueState {
             limits,
+            capacity: limits.capacity,
+            adaptive_limit: None,
             running_weight: 0,
             next_id: 0,
             tenants: BTreeMap::new(),
@@ -137,7 +153,36 @@ impl FairQueue {
 
     /// Returns the error that `try_admit` would return.
     pub fn check_age(&self, tenant: &Tenant, now: Instant) -> Result<(), Overloaded> {
-        self.0.lock().check_age(tenant, now)
+        self.0.lock().check_age(tenant, 0, now)
+    }
+
+    /// Lowers the capacity for some seconds, because the running requests overloaded another process
+    /// at `time`. That makes requests wait, and by itself refuses none. `min_capacity` must be at least
+    /// the weight of every request.
+    pub fn record_overload(&self, min_capacity: usize, time: Instant) {
+        let state = &mut *self.0.lock();
+        let usage = state.running_weight;
+        state
+            .adaptive_limit
+            .get_or_insert_with(|| AdaptiveLimit::new(min_capacity, usage, time))
+            .record_overload(usage, time);
+        state.update_capacity(time);
+    }
+
+    /// Returns the capacity at the last arrival or signal.
+    pub fn get_capacity(&self) -> usize {
+        self.0.lock().capacity
+    }
+
+    /// Like `try_admit` with the weight 1. A higher `priority` is refused only by an older and longer
+    /// queue, so queues with a similar load refuse the same requests.
+    pub fn try_admit_with_priority(
+        &self,
+        tenant: &Tenant,
+        priority: u8,
+        now: Instant,
+    ) -> Result<QueuePermit, Overloaded> {
+        self.enqueue_request(tenant, priority, 1, 0, now)
     }
 
     /// Queues a request, which may run once `QueuePermit::wait_for_start` returns. `weight` is
@@ -159,10 +204,22 @@ impl FairQueue {
         size: u64,
         now: Instant,
     ) -> Result<QueuePermit, Overloaded> {
+        self.enqueue_request(tenant, 0, weight, size, now)
+    }
+
+    fn enqueue_request(
+        &self,
+        tenant: &Tenant,
+        priority: u8,
+        weight: usize,
+        size: u64,
+        now: Instant,
+    ) -> Result<QueuePermit, Overloaded> {
         let mut state = self.0.lock();
         if *tenant != Tenant::Internal {
-            state.check_age(tenant, now)?;
+            state.check_age(tenant, priority, now)?;
         }
+        state.update_capacity(now);
         let (id, weight) = (state.next_id, weight.clamp(1, state.limits.capacity));
         state.next_id += 1;
         let tenant_state = state.tenants.entry(tenant.clone()).or_default();
@@ -261,6 +318,7 @@ mod tests {
     use super::*;
     use crate::build_tenant;
     use rand::{Rng, SeedableRng, rngs::StdRng};
+    use std::collections::VecDeque;
 
     const LIMITS: QueueLimits = QueueLimits {
         capacity: 16,
@@ -362,6 +420,52 @@ mod tests {
         }
         assert_eq!(count_started(&admit_requests(&queue, 1, 3, now)), 2);
         assert_eq!(count_started(&admit_requests(&queue, 0, 1, now)), 0);
+    }
+
+    #[test]
+    fn overload_lowers_the_capacity_for_seconds_and_refuses_no_short_queue() {
+        let (queue, start) = (FairQueue::new(LIMITS), Instant::now());
+        let running = admit_requests(&queue, 0, 10, start);
+        queue.record_overload(2, start);
+        drop(running);
+        let mut permits = admit_requests(&queue, 0, 10, start);
+        assert_eq!(count_started(&permits), 7);
+        permits.extend(admit_requests(&queue, 0, 1, start + Duration::from_secs(1)));
+        assert_eq!(count_started(&permits), 11);
+        assert_eq!(queue.get_capacity(), LIMITS.capacity);
+    }
+
+    /// Five times the capacity arrives at six queues, each of which finishes a request at random.
+    #[test]
+    fn overloaded_queues_admit_the_same_requests() {
+        const STEP_COUNT: u32 = 50_000;
+        let limits = QueueLimits {
+            capacity: 256,
+            min_waiting_count: 256,
+            ..LIMITS
+        };
+        let mut queues = [(); 6].map(|()| (FairQueue::new(limits), VecDeque::new()));
+        let (mut random, tenant, start) =
+            (StdRng::seed_from_u64(1), build_tenant(0), Instant::now());
+        let mut quorum_count = 0;
+        for step in 0..STEP_COUNT {
+            let (now, priority) = (start + Duration::from_millis(step.into()), random.random());
+            let mut admitted_count = 0;
+            for (queue, permits) in &mut queues {
+                if random.random_bool(0.2) {
+                    permits.pop_front();
+                }
+                if let Ok(permit) = queue.try_admit_with_priority(&tenant, priority, now) {
+                    permits.push_back(permit);
+                    admitted_count += 1;
+                }
+            }
+            quorum_count += u32::from(admitted_count >= 5);
+        }
+        assert!(
+            quorum_count > STEP_COUNT / 5 * 9 / 10,
+            "quorum_count={quorum_count}"
+        );
     }
 
     #[tokio::test]

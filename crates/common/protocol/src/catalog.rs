@@ -173,6 +173,10 @@ pub struct Acknowledgement {
     pub date_unix_ms: Option<u64>,
     #[cbor(n(2), decode_with = "coravel_types::tagged::decode_strictly")]
     pub versions: Option<VersionOutcome>,
+    /// For a mutation: the age of a standing queue at the leader, to which the caller's hospital
+    /// contributes at least its share. The gateway then runs fewer writes.
+    #[n(3)]
+    pub queue_age_ms: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

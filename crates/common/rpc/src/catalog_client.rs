@@ -1,6 +1,7 @@
 //! Catalog requests with failover, hedging and bounded retries.
 
 use crate::Acknowledgements;
+use crate::leader_load::LeaderLoad;
 use crate::replica_router::{Relay, ReplicaRouter, Route};
 use crate::retry_policy::RetryPolicy;
 use coravel_protocol::catalog::{
@@ -65,6 +66,17 @@ pub(crate) fn decode_outcome<Q: TypedQuery>(
     })
 }
 
+/// Returns whether the number of such requests grows with the hospital's writes.
+fn is_part_of_write(request: &CatalogRequest) -> bool {
+    matches!(
+        request,
+        CatalogRequest::Command(Command::Mutate(_), _)
+            | CatalogRequest::AcquireTicket(..)
+            | CatalogRequest::RenewTicket(_)
+            | CatalogRequest::ReleaseTicket(_)
+    )
+}
+
 fn build_stream_options() -> StreamOptions {
     StreamOptions {
         silence_timeout: SILENCE_TIMEOUT,
@@ -77,6 +89,7 @@ fn build_stream_options() -> StreamOptions {
 pub struct CatalogClient {
     endpoint: Endpoint,
     router: Arc<Mutex<ReplicaRouter>>,
+    leader_load: Arc<Mutex<LeaderLoad>>,
     acknowledgements: Arc<Acknowledgements>,
 }
 
@@ -86,6 +99,7 @@ impl CatalogClient {
         Self {
             endpoint,
             router: Arc::new(Mutex::new(router)),
+            leader_load: Arc::default(),
             acknowledgements: Arc::default(),
         }
     }
@@ -96,6 +110,11 @@ impl CatalogClient {
 
     pub fn get_acknowledgements(&self) -> Arc<Acknowledgements> {
         self.acknowledgements.clone()
+    }
+
+    /// Returns when the leader last signalled that this hospital's writes have a standing queue.
+    pub fn get_overload_time(&self) -> Option<Instant> {
+        self.leader_load.lock().overloaded_at
     }
 
     pub async fn run_query<Q: TypedQuery>(&self, query: Q) -> Result<Q::Response, CatalogError> {
@@ -207,6 +226,9 @@ impl CatalogClient {
             }
             Ok((outcome, _)) => {
                 let acknowledgement = outcome?;
+                if acknowledgement.queue_age_ms.is_some() {
+                    self.leader_load.lock().overloaded_at = Some(Instant::now());
+                }
                 if let Some(position) = acknowledgement.position.or(min_position) {
                     self.acknowledgements.record_position(position).await;
                 }
@@ -361,9 +383,15 @@ impl CatalogClient {
         let mut last_error = format!("no replica answered within {REQUEST_TIMEOUT:?}");
         loop {
             let now = Instant::now();
+            let is_retry = failure_count > 0 || !attempts.is_empty();
+            let exceeds_budget = || {
+                is_retry
+                    && is_part_of_write(request)
+                    && !self.leader_load.lock().admit_retry(&hosts_in_flight, now)
+            };
             if now >= next_attempt_at
                 && redirect.is_none()
-                && self.is_receiving_large_reply(route, &hosts_in_flight)
+                && (self.is_receiving_large_reply(route, &hosts_in_flight) || exceeds_budget())
             {
                 next_attempt_at = now + policy.hedge_delay;
             }
@@ -392,6 +420,9 @@ impl CatalogClient {
             let error = match result {
                 Ok(answer) => {
                     self.router.lock().record_answer(route, host);
+                    if route == Route::Leader {
+                        self.leader_load.lock().record_answer(host, Instant::now());
+                    }
                     return Ok(answer);
                 }
                 Err(error) => error,
@@ -430,7 +461,11 @@ impl CatalogClient {
         if let Some((follower, leader)) = last_redirect
             && !answered_hosts.contains(&leader)
         {
-            self.report_unreachable_leader(follower, leader);
+            // A leader that answers other requests is busy, and its successor would be too.
+            let recent_time = started_at + REQUEST_TIMEOUT / 2;
+            if !(self.leader_load.lock()).has_answered_since(leader, recent_time) {
+                self.report_unreachable_leader(follower, leader);
+            }
             return Err(format!(
                 "the leader, catalog {leader}, did not answer within {REQUEST_TIMEOUT:?}"
             ));

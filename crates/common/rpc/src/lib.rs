@@ -4,6 +4,7 @@ mod acknowledgements;
 mod catalog_client;
 mod cluster_view;
 mod incarnation_check;
+mod leader_load;
 mod map_watcher;
 mod node_client;
 mod replica_router;

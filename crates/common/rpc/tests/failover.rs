@@ -6,7 +6,7 @@ use coravel_protocol::command::*;
 use coravel_rpc::{CatalogClient, CatalogError};
 use coravel_runtime::{Executors, MAX_TIMER_DELAY};
 use coravel_transport::{Endpoint, Stream};
-use coravel_types::{CatalogHostId, Identity, LeaseId};
+use coravel_types::{CatalogHostId, GatewayId, HospitalId, Identity, LeaseId};
 use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -23,10 +23,43 @@ fn build_redirect(leader: u32) -> CatalogReply<()> {
     Err(CatalogFailure::NotLeader { leader })
 }
 
+fn build_mutation() -> Command {
+    let mutation = Mutation {
+        request_id: RequestId {
+            lease: LeaseId([1; 16]),
+            sequence: 0,
+        },
+        start: CatalogPosition {
+            incarnation: Default::default(),
+            index: Default::default(),
+        },
+        operation: Operation::DeleteBucket {
+            bucket: "scans".into(),
+        },
+        order: MutationOrder::StartOrConflict,
+        tags_index: None,
+        signature: None,
+        proposed_unix_ms: None,
+        sent_unix_ms: None,
+        name_key_id: None,
+    };
+    Command::Mutate(Box::new(mutation))
+}
+
 /// Starts five replicas whose `handle_request` gets the host's index and the stream of each
 /// request. Returns a function that creates a client.
 fn start_replicas<F: Future<Output = ()> + Send + 'static>(
     handle_request: impl Fn(usize, Stream) -> F + Clone + Send + Sync + 'static,
+) -> impl Fn() -> CatalogClient {
+    start_replicas_for_caller(Identity::Admin, move |index, _, stream| {
+        handle_request(index, stream)
+    })
+}
+
+/// Like `start_replicas`, for clients of `caller`. `handle_request` also gets the request.
+fn start_replicas_for_caller<F: Future<Output = ()> + Send + 'static>(
+    caller: Identity,
+    handle_request: impl Fn(usize, CatalogRequest, Stream) -> F + Clone + Send + Sync + 'static,
 ) -> impl Fn() -> CatalogClient {
     let pki = TestCluster::new();
     let create_endpoint = |identity| {
@@ -42,14 +75,14 @@ fn start_replicas<F: Future<Output = ()> + Send + 'static>(
         let handle_stream = move |mut stream: Stream| {
             let handle_request = handle_request.clone();
             async move {
-                if stream.receive_message::<CatalogRequest>().await.is_ok() {
-                    handle_request(host.0 as usize, stream).await;
+                if let Ok(request) = stream.receive_message().await {
+                    handle_request(host.0 as usize, request, stream).await;
                 }
             }
         };
         tokio::spawn(async move { endpoint.serve_streams(listener, handle_stream).await });
     }
-    let endpoint = create_endpoint(Identity::Admin);
+    let endpoint = create_endpoint(caller);
     move || CatalogClient::new(endpoint.clone(), addresses.clone())
 }
 
@@ -98,27 +131,7 @@ async fn queued_mutation_is_sent_again_beside_an_undecided_hedge() {
             drop(stream.send_message(&reply).await);
         }
     });
-    let mutation = Mutation {
-        request_id: RequestId {
-            lease: LeaseId([1; 16]),
-            sequence: 0,
-        },
-        start: CatalogPosition {
-            incarnation: Default::default(),
-            index: Default::default(),
-        },
-        operation: Operation::DeleteBucket {
-            bucket: "scans".into(),
-        },
-        order: MutationOrder::StartOrConflict,
-        tags_index: None,
-        signature: None,
-        proposed_unix_ms: None,
-        sent_unix_ms: None,
-        name_key_id: None,
-    };
-    let command = Command::Mutate(Box::new(mutation));
-    let result = create_client().run_command(command).await;
+    let result = create_client().run_command(build_mutation()).await;
     assert_eq!(result, Err(Refusal::BucketNotEmpty.into()));
 }
 
@@ -141,4 +154,60 @@ async fn request_times_out_although_every_timer_is_late() {
     let result = timeout(Duration::from_secs(60), client.get_status()).await;
     let error = result.expect("no timeout within 60 s").unwrap_err();
     assert!(matches!(error, CatalogError::Unavailable { .. }), "{error}");
+}
+
+/// Host 0 leads, answers renewals, and never answers a mutation.
+#[tokio::test]
+async fn waiting_mutations_share_their_hedges_and_do_not_report_a_leader_that_answers() {
+    const MUTATION_COUNT: usize = 500;
+    let requests = Arc::new(parking_lot::Mutex::new(Vec::new()));
+    let follower_requests = requests.clone();
+    let identity = Identity::Gateway(GatewayId {
+        hospital: HospitalId(1),
+        index: 0,
+    });
+    let create_client = start_replicas_for_caller(identity, move |index, request, mut stream| {
+        let requests = follower_requests.clone();
+        async move {
+            let reply: CatalogReply<Result<(), Refusal>> = match (index, request) {
+                (0, CatalogRequest::Command(Command::Mutate(_), _)) => std::future::pending().await,
+                (0, _) => Ok(Ok(())),
+                (_, request) => {
+                    requests.lock().push(request);
+                    build_redirect(0).map(Ok)
+                }
+            };
+            drop(stream.send_message(&reply).await);
+        }
+    });
+    let client = create_client();
+    let renewal = Command::RenewLease {
+        lease: LeaseId([1; 16]),
+        incarnation: Default::default(),
+    };
+    client.run_command(renewal.clone()).await.unwrap();
+    let started_at = std::time::Instant::now();
+    let mutations = (0..MUTATION_COUNT).map(|_| client.run_command(build_mutation()));
+    let renew_lease = async {
+        loop {
+            client.run_command(renewal.clone()).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        results = futures::future::join_all(mutations) => assert!(results.iter().all(Result::is_err)),
+        () = renew_lease => {}
+    }
+    // A burst of 64, and 50 a second.
+    let max_count = 64 + started_at.elapsed().as_millis() as usize / 20;
+    let requests = requests.lock();
+    let is_mutation =
+        |request: &&_| matches!(request, CatalogRequest::Command(Command::Mutate(_), _));
+    let hedge_count = requests.iter().filter(is_mutation).count();
+    assert!(
+        (1..=max_count).contains(&hedge_count),
+        "hedge_count={hedge_count}"
+    );
+    let is_report = |request: &_| matches!(request, CatalogRequest::ReportUnreachableLeader(_));
+    assert!(!requests.iter().any(is_report));
 }

@@ -36,6 +36,8 @@ const REQUEST_LIMITS: QueueLimits = QueueLimits {
 };
 /// Bounds the bytes of small transfers that wait for the link, whatever the number of threads.
 const MAX_RUNNING_REQUEST_COUNT: usize = 512;
+/// An overloaded leader or nodes lower the running writes to no fewer than this.
+const MIN_RUNNING_WRITE_COUNT: usize = 8;
 /// A transfer weighs its size, up to `MAX_TRANSFER_WEIGHT`. The rate of a burst is measured for
 /// `max_age` before it can cause a refusal.
 const TRANSFER_LIMITS: QueueLimits = QueueLimits {
@@ -101,6 +103,12 @@ impl Admission {
             memory: TransferMemory::new(memory_bytes, splice_size),
             segment_copies: Semaphore::new(MAX_SEGMENT_COPY_COUNT),
         }
+    }
+
+    /// Runs fewer writes at once, because they overloaded the leader or nodes at `time`. The others
+    /// wait or are refused before their bodies are read.
+    pub fn record_write_overload(&self, time: Instant) {
+        self.requests[Direction::Write as usize].record_overload(MIN_RUNNING_WRITE_COUNT, time);
     }
 }
 
@@ -212,6 +220,12 @@ impl Client {
     ) -> Result<RequestPermit> {
         let permit = RequestPermit::new(self, Tenant::AccessKey(access_key.into()));
         let queue = &self.0.admission.requests[direction as usize];
+        if direction == Direction::Write {
+            if let Some(time) = self.0.monitor.get_view().get_catalog().get_overload_time() {
+                self.0.admission.record_write_overload(time);
+            }
+            self.0.metrics.write_limit.set(queue.get_capacity() as i64);
+        }
         permit.enter_stage(Stage::Request, queue, 1).await?;
         Ok(permit)
     }

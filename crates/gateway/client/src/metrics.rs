@@ -1,13 +1,14 @@
 //! The client's Prometheus metrics.
 
 use coravel_service::MetricsRegistry;
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 
 macro_rules! define_counters {
     ($($name:ident: $help:literal,)*) => {
         #[derive(Default)]
         pub(crate) struct ClientMetrics {
             $(pub $name: Counter,)*
+            pub write_limit: Gauge,
         }
 
         impl ClientMetrics {
@@ -17,6 +18,11 @@ macro_rules! define_counters {
                     $help,
                     self.$name.clone(),
                 );)*
+                registry.register(
+                    "client_write_limit",
+                    "The writes that could run at once when the last one arrived",
+                    self.write_limit.clone(),
+                );
             }
         }
     };

@@ -14,6 +14,7 @@ mod leadership;
 mod level_gate;
 mod lost_writes;
 mod map_changes;
+mod overload;
 mod party_status;
 mod proposals;
 mod reads;

@@ -130,10 +130,16 @@ impl ProposalQueue {
             };
             self.scheduler
                 .lock()
-                .push_proposal(queue, cost, (proposal, encoder));
+                .push_proposal(queue, cost, (proposal, encoder), Instant::now());
             self.arrival.notify_one();
         }
         Ok(receiver.unwrap_or_else(|_| Err(build_unknown_outcome("the replica is stopping"))))
+    }
+
+    /// See `ProposalScheduler::find_excess_age`.
+    pub fn find_excess_age(&self, hospital: HospitalId, now: Instant) -> Option<Duration> {
+        let queue = QueueId::Mutations(hospital);
+        self.scheduler.lock().find_excess_age(queue, now)
     }
 
     pub async fn wait_until_drained(&self) {

@@ -1,6 +1,6 @@
 //! What one operator or hospital can take from a replica (I17).
 
-use crate::cluster::{Cluster, GATEWAY, Writer};
+use crate::cluster::{Cluster, GATEWAY, Writer, wait_until};
 use coravel_protocol::catalog::{CatalogFailure, CatalogReply, CatalogRequest, QueryOutcome};
 use coravel_protocol::command::{Operation, Precondition};
 use coravel_protocol::query::{GetVerdicts, ListBuckets};
@@ -82,6 +82,14 @@ async fn one_operator_cannot_take_every_watch_stream() {
     reply.unwrap().unwrap();
 }
 
+fn build_large_deletion(request_index: u64) -> Operation {
+    Operation::DeleteObjects {
+        bucket: "scans".into(),
+        keys: Vec::from_iter((0..1000).map(|index| format!("{request_index}/{index}"))),
+        precondition: Precondition::None,
+    }
+}
+
 #[tokio::test]
 async fn each_large_deletion_has_its_own_log_entry() {
     const REQUEST_COUNT: u64 = 16;
@@ -90,16 +98,27 @@ async fn each_large_deletion_has_its_own_log_entry() {
     writer.create_bucket("scans").await.unwrap();
     let get_log_index = async || writer.client.get_commit_history().await.unwrap().last_index;
     let initial_index = get_log_index().await;
-    let delete_keys = |request_index| {
-        writer.run_operation(Operation::DeleteObjects {
-            bucket: "scans".into(),
-            keys: Vec::from_iter((0..1000).map(|index| format!("{request_index}/{index}"))),
-            precondition: Precondition::None,
-        })
-    };
+    let delete_keys = |request_index| writer.run_operation(build_large_deletion(request_index));
     try_join_all((0..REQUEST_COUNT).map(delete_keys))
         .await
         .unwrap();
     let entry_count = get_log_index().await - initial_index;
     assert!(entry_count >= REQUEST_COUNT, "entry_count={entry_count}");
+}
+
+#[tokio::test]
+async fn leader_signals_a_standing_queue_of_deletions() {
+    let cluster = Cluster::start().await;
+    let writer = Writer::open(cluster.create_client(GATEWAY)).await;
+    writer.create_bucket("scans").await.unwrap();
+    assert_eq!(writer.client.get_overload_time(), None);
+    let delete_keys = async |request_index| loop {
+        let _ = writer
+            .run_operation(build_large_deletion(request_index))
+            .await;
+    };
+    tokio::select! {
+        _ = join_all((0..64).map(delete_keys)) => unreachable!("the load has no end"),
+        _ = wait_until("the leader signals", async || writer.client.get_overload_time()) => {}
+    }
 }

@@ -7,8 +7,8 @@ use crate::health::{NodeMonitor, SlotNode};
 use crate::lease::{Lease, WriteLease};
 use crate::{Client, ClientError, ObjectReader, Result};
 use bytes::Bytes;
-use coravel_admission::Tenant;
-use coravel_runtime::{Buffer, PlaintextBuffer, copy_bypassing_cache};
+use coravel_admission::{Overloaded, Tenant};
+use coravel_runtime::{Backoff, Buffer, PlaintextBuffer, copy_bypassing_cache};
 use coravel_segment::{RecoveryRecord, SegmentEncoder};
 use coravel_types::{
     Geometry, GroupId, ManifestSegment, SLOT_COUNT, SegmentDescriptor, SegmentId, Slot,
@@ -18,12 +18,16 @@ use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
 
 /// The most bytes in one data message, unless a single block is larger. With the default stripe
 /// size it holds four data blocks, the key block and a record block (journal/writes.md).
 const MAX_BATCH_SIZE: usize = 272 << 10;
 /// Consecutive attempts that send no further batch.
 const MAX_ATTEMPT_COUNT: u32 = 4;
+/// The delay before another attempt after busy nodes. The write keeps its position among the running ones.
+const BUSY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(1));
 /// A larger segment's plaintext goes to memory that no cache holds. A normal store would first
 /// load it (journal/upload-cost.md).
 const MAX_CACHED_SEGMENT_SIZE: usize = 4 << 20;
@@ -197,7 +201,7 @@ impl SegmentWriter {
                 segment: stored.segment.descriptor.id,
                 reason: "two of its owners failed in each attempt".to_owned(),
             };
-            check_retry(&client, &mut attempt_count, error)?;
+            check_retry(&client, &mut attempt_count, error).await?;
             let _permit = client.0.admission.segment_copies.acquire().await;
             let copy = async {
                 let writer =
@@ -255,7 +259,7 @@ impl SegmentWriter {
                     return Ok(StoredSegment { segment, progress });
                 }
                 Err(error) => {
-                    check_retry(&self.client, &mut self.attempt_count, error)?;
+                    check_retry(&self.client, &mut self.attempt_count, error).await?;
                     self.attempt =
                         Attempt::start(&self.client, &self.tenant, &self.lease, self.geometry)
                             .await?;
@@ -265,15 +269,25 @@ impl SegmentWriter {
     }
 
     async fn start_next_attempt(&mut self, error: ClientError) -> Result<Attempt> {
-        check_retry(&self.client, &mut self.attempt_count, error)?;
+        check_retry(&self.client, &mut self.attempt_count, error).await?;
         Attempt::start(&self.client, &self.tenant, &self.lease, self.geometry).await
     }
 }
 
 /// Returns `error` unless another attempt is permitted.
-fn check_retry(client: &Client, attempt_count: &mut u32, error: ClientError) -> Result<()> {
-    if *attempt_count == MAX_ATTEMPT_COUNT || !matches!(error, ClientError::NoWriteQuorum { .. }) {
+async fn check_retry(client: &Client, attempt_count: &mut u32, error: ClientError) -> Result<()> {
+    let is_busy = matches!(error, ClientError::Overloaded(Overloaded::BusyNodes));
+    // The first attempt may have met the only busy nodes of a large cluster.
+    if is_busy && *attempt_count > 1 {
+        client.0.admission.record_write_overload(Instant::now());
+    }
+    let is_retryable = is_busy || matches!(error, ClientError::NoWriteQuorum { .. });
+    if *attempt_count == MAX_ATTEMPT_COUNT || !is_retryable {
         return Err(error);
+    }
+    if is_busy {
+        let delay = BUSY_BACKOFF.compute_delay(*attempt_count - 1, &mut rand::rng());
+        sleep(delay).await;
     }
     tracing::debug!(%error, "writing the segment again under a new ID");
     client.0.metrics.segment_retries.inc();

@@ -8,7 +8,7 @@ use crate::admission::{Admission, OpenUpload};
 use crate::health::{NodeMonitor, Observation, SlotNode, TransferError, limit_transfer};
 use crate::inline_task::InlineTask;
 use crate::{Client, ClientError, Result};
-use coravel_admission::Tenant;
+use coravel_admission::{Overloaded, Tenant};
 use coravel_protocol::command::Acknowledgement;
 use coravel_protocol::node::{NodeFailure, NodeRequest};
 use coravel_rpc::receive_reply;
@@ -71,9 +71,14 @@ impl MessageQueue {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum TransferState {
-    Sending { sent_count: usize },
+    Sending {
+        sent_count: usize,
+    },
     Durable(Acknowledgement, Instant),
-    Failed { reason: String, is_denied: bool },
+    Failed {
+        reason: String,
+        failure: Option<NodeFailure>,
+    },
 }
 
 /// The state of each transfer, in the order of the targets.
@@ -134,16 +139,16 @@ fn decide_quorum(states: &[TransferState], min_sent_count: usize, quorum: usize)
     (ready_count >= quorum || live_count < quorum).then_some(ready_count >= quorum)
 }
 
-fn has_denial(states: &[TransferState]) -> bool {
-    states.iter().any(|state| {
-        matches!(
-            state,
-            TransferState::Failed {
-                is_denied: true,
-                ..
-            }
-        )
+fn list_node_failures(states: &[TransferState]) -> impl Iterator<Item = &NodeFailure> {
+    states.iter().filter_map(|state| match state {
+        TransferState::Failed { failure, .. } => failure.as_ref(),
+        _ => None,
     })
+}
+
+fn has_denial(states: &[TransferState]) -> bool {
+    list_node_failures(states)
+        .any(|failure| matches!(failure, NodeFailure::PermissionDenied { .. }))
 }
 
 struct Transfer {
@@ -320,6 +325,11 @@ impl TransferSet {
                 }
             }
         }
+        if list_node_failures(&self.progress.states.borrow())
+            .any(|failure| *failure == NodeFailure::Busy)
+        {
+            return Err(Overloaded::BusyNodes.into());
+        }
         Err(ClientError::NoWriteQuorum {
             segment: self.segment,
             reason: self.describe_failures(),
@@ -446,10 +456,7 @@ impl ProjectionSender {
                 classify_failure(&error),
                 TransferState::Failed {
                     reason: error.to_string(),
-                    is_denied: matches!(
-                        error.get_failure(),
-                        Some(NodeFailure::PermissionDenied { .. })
-                    ),
+                    failure: error.get_failure().cloned(),
                 },
             ),
         };
@@ -547,7 +554,7 @@ mod tests {
         assert_eq!(decide_quorum(&states, 8, WRITE_QUORUM), None);
         states[0] = TransferState::Failed {
             reason: String::new(),
-            is_denied: false,
+            failure: None,
         };
         assert_eq!(decide_quorum(&states, 7, WRITE_QUORUM), None);
         states[1] = states[0].clone();

@@ -165,7 +165,12 @@ impl RequestServer {
             } => {
                 let _token = self.transfers.token();
                 let open_count = open_upload_count.unwrap_or(0);
-                let permit = self.uploads.admit_transfer(caller, open_count).await?;
+                let closure = async { stream.wait_until_closed().await };
+                let admission =
+                    self.uploads
+                        .admit_upload(caller, header.segment, open_count, closure);
+                let permit = admission.await?;
+                let permit = permit.ok_or(TransportError::StreamClosed { peer: caller })?;
                 // A new window costs a frame and a wakeup of the gateway.
                 let is_bulk = header.geometry.get_projection_size(header.slot) >= MIN_BULK_SIZE;
                 let large_window = is_bulk
@@ -260,7 +265,7 @@ impl RequestServer {
             Priority::Foreground => &self.foreground_reads,
             Priority::Background => &self.background_reads,
         };
-        queue.admit_transfer(caller, 0).await
+        queue.admit_read(caller).await
     }
 
     /// The scrub continues if the caller goes away.
