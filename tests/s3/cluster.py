@@ -29,6 +29,7 @@ SEALS_NAMES = bool(os.environ.get("CORAVEL_TEST_SEALED_NAMES"))
 STRIPE_SIZE = 256 << 10
 SEGMENT_SIZE = 16 << 20
 MIN_PART_SIZE = 5 << 20
+PRINTED_LINE_COUNT = 12
 
 
 def wait_until(condition: Callable[[], Any], description: str, timeout_s: float = 30) -> Any:
@@ -180,6 +181,12 @@ class Cluster:
         return [json.loads(line) for line in lines]
 
 
+def print_logs(directory: Path) -> None:
+    """Add the end of each process's log to a failed test's output, before the directory is removed."""
+    for path in sorted(directory.glob("*/log")):
+        print(f"{path}:", *path.read_text(errors="replace").splitlines()[-PRINTED_LINE_COUNT:], sep="\n")
+
+
 @contextlib.contextmanager
 def start_cluster(*arguments: object, nodes_per_operator: int = 1, binary: str = BINARY) -> Iterator[Cluster]:
     if SEALS_NAMES and binary == BINARY and "seal_new_buckets" not in str(arguments):
@@ -192,6 +199,9 @@ def start_cluster(*arguments: object, nodes_per_operator: int = 1, binary: str =
                 *("--nodes-per-operator", nodes_per_operator, *arguments),
             )
             yield cluster
+        except Exception:
+            print_logs(cluster.directory)
+            raise
         finally:
             if (cluster.directory / "cluster.json").exists():
                 run_command(binary, "dev", "down", "--dir", cluster.directory)
