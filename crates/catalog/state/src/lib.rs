@@ -29,6 +29,7 @@ mod records;
 mod rollbacks;
 mod row_ranges;
 mod snapshot;
+mod space_reads;
 mod state_file;
 mod state_hash;
 mod tables;

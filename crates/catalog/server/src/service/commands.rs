@@ -1,6 +1,7 @@
 //! Checks a command before it is proposed.
 
 use super::commit::check_key_form;
+use super::disk_space::admit_command;
 use super::events::Caller;
 use super::map_changes::{run_planned_command, set_maintenance};
 use super::tickets::commit_in_ticket_order;
@@ -34,7 +35,7 @@ pub async fn run_command(
             return Ok(Err(refusal));
         }
     }
-    if let Err(refusal) = replica.disk_space.admit_command(&command) {
+    if let Err(refusal) = admit_command(replica, caller, &command).await? {
         return Ok(Err(refusal));
     }
     if is_planned_command(&command) {

@@ -7,12 +7,13 @@ use crate::integrity::REFILL_SIZE_FACTOR;
 use crate::internal::{DiskReport, PeerRequest};
 use crate::replica::{Replica, STALL_TIMEOUT};
 use coravel_catalog_raft::ReplicaError;
-use coravel_catalog_raft::storage::FileSystemSpace;
+use coravel_catalog_raft::storage::{FileSystemSpace, run_blocking};
 use coravel_catalog_state::{InternalCommand, Limits};
+use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{Command, Operation, Refusal};
-use coravel_protocol::versions::VersionOperation;
+use coravel_protocol::versions::{BucketChange, VersionChange, VersionOperation};
 use coravel_service::{ProblemKind, Readiness};
-use coravel_types::tagged::encode_value;
+use coravel_types::{Identity, tagged::encode_value};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -43,7 +44,7 @@ const REFILL_WARNING_FACTOR: u64 = REFILL_SIZE_FACTOR + 1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum SpaceClass {
     NewData,
-    /// Takes space before it frees any.
+    /// Takes space before it frees any, or rewrites a row.
     Deletion,
     /// A setting of a whole hospital, such as the one that revokes an access key.
     HospitalSetting,
@@ -189,21 +190,6 @@ impl DiskSpace {
             .has_room(SpaceClass::NewData, Charge::default())
     }
 
-    /// Charges `command`, or refuses it.
-    pub fn admit_command(&self, command: &Command) -> Result<(), Refusal> {
-        let (class, key_count) = match command {
-            Command::Mutate(mutation) => classify_operation(&mutation.operation),
-            Command::AbandonSegments { segments, .. } if !segments.is_empty() => {
-                (SpaceClass::Deletion, segments.len())
-            }
-            Command::Erasure(_) => (SpaceClass::Deletion, 1),
-            Command::AddNameKeyCopies { .. } => (SpaceClass::HospitalSetting, 1),
-            _ => (SpaceClass::Control, 1),
-        };
-        let charge = Charge::estimate(encode_value(command).len(), key_count);
-        self.0.lock().admit_charge(class, charge)
-    }
-
     /// Charges a cleanup command, or refuses it. Other internal commands pass.
     pub fn admit_cleanup(&self, command: &InternalCommand) -> Result<(), Refusal> {
         use InternalCommand::{
@@ -230,20 +216,77 @@ impl DiskSpace {
     }
 }
 
-/// Returns the class, and the number of keys that the operation changes.
+/// Charges `command`, or refuses it.
+pub async fn admit_command(
+    replica: &Replica,
+    caller: Identity,
+    command: &Command,
+) -> Result<CommandOutcome, CatalogFailure> {
+    let (class, key_count) = classify_command(command);
+    let charge = Charge::estimate(encode_value(command).len(), key_count);
+    let admit_charge = |class| replica.disk_space.0.lock().admit_charge(class, charge);
+    // With room for new data, a deletion passes whatever it adds.
+    if admit_charge(SpaceClass::NewData).is_ok() {
+        return Ok(Ok(()));
+    }
+    if let (Command::Mutate(mutation), Identity::Gateway(gateway)) = (command, caller)
+        && let Some((bucket, keys)) = list_keys_to_mark(&mutation.operation)
+    {
+        let state = replica.state.clone();
+        let lookup =
+            run_blocking(move || state.adds_delete_marker(gateway.hospital, &bucket, &keys));
+        if lookup
+            .await
+            .map_err(|error| replica.stop_with_error(error))?
+        {
+            return Ok(Err(Refusal::CatalogFull));
+        }
+    }
+    Ok(admit_charge(class))
+}
+
+/// Returns the bucket, and the keys that get a delete marker if it has versions.
+fn list_keys_to_mark(operation: &Operation) -> Option<(String, Vec<String>)> {
+    match operation {
+        Operation::DeleteObjects { bucket, keys, .. } => Some((bucket.clone(), keys.clone())),
+        Operation::Versions(VersionOperation::DeleteVersions {
+            bucket, deletions, ..
+        }) => {
+            let deletions = deletions.iter().filter(|entry| entry.version.is_none());
+            let keys = deletions.map(|entry| entry.key.clone()).collect();
+            Some((bucket.clone(), keys))
+        }
+        _ => None,
+    }
+}
+
+/// Returns the class, and the number of keys that the command changes.
+fn classify_command(command: &Command) -> (SpaceClass, usize) {
+    match command {
+        Command::Mutate(mutation) => classify_operation(&mutation.operation),
+        Command::AbandonSegments { segments, .. } if !segments.is_empty() => {
+            (SpaceClass::Deletion, segments.len())
+        }
+        Command::Erasure(_) => (SpaceClass::Deletion, 1),
+        Command::AddNameKeyCopies { .. } => (SpaceClass::HospitalSetting, 1),
+        _ => (SpaceClass::Control, 1),
+    }
+}
+
+/// Has no wildcard, so that each new operation is classed by its effect.
 fn classify_operation(operation: &Operation) -> (SpaceClass, usize) {
     match operation {
         Operation::SetSetting { name, .. } if name.bucket.is_none() => {
             (SpaceClass::HospitalSetting, 1)
         }
+        Operation::Versions(operation) => classify_version_operation(operation),
         Operation::DeleteObjects { keys, .. } => (SpaceClass::Deletion, keys.len().max(1)),
-        Operation::Versions(VersionOperation::DeleteVersions { deletions, .. }) => {
-            (SpaceClass::Deletion, deletions.len().max(1))
-        }
         Operation::CompleteUpload { parts, .. } => (SpaceClass::Deletion, parts.len().max(1)),
-        _ if operation.is_unconfigured_bucket_deletion() => (SpaceClass::Deletion, 1),
         Operation::DeleteBucket { .. }
         | Operation::AbortUpload { .. }
+        | Operation::SetTags {
+            sealed_tags: None, ..
+        }
         | Operation::SetSetting { sealed: None, .. } => (SpaceClass::Deletion, 1),
         Operation::CreateBucket { .. }
         | Operation::CreateSealedBucket { .. }
@@ -251,9 +294,38 @@ fn classify_operation(operation: &Operation) -> (SpaceClass, usize) {
         | Operation::SetTags { .. }
         | Operation::CreateUpload { .. }
         | Operation::PutPart { .. }
-        | Operation::Versions(_)
         | Operation::SetSetting { .. } => (SpaceClass::NewData, 1),
     }
+}
+
+/// A change of a lock or of a bucket's versioning rewrites a row, and a deletion may need it first.
+fn classify_version_operation(operation: &VersionOperation) -> (SpaceClass, usize) {
+    let class = match operation {
+        VersionOperation::DeleteVersions { deletions, .. } => {
+            return (SpaceClass::Deletion, deletions.len().max(1));
+        }
+        // It adds at most one marker for each object, which a later expiry needs to free its rows.
+        VersionOperation::Expire { expiries, .. } => {
+            return (SpaceClass::Deletion, expiries.len().max(1));
+        }
+        VersionOperation::ChangeBucket { change, .. } => match change {
+            BucketChange::CreateLocked => SpaceClass::NewData,
+            BucketChange::SetVersioning { .. }
+            | BucketChange::SetObjectLock(_)
+            | BucketChange::DeleteUnconfigured { .. } => SpaceClass::Deletion,
+        },
+        VersionOperation::ChangeVersion { change, .. } => match change {
+            VersionChange::SetTags {
+                sealed_tags: None, ..
+            }
+            | VersionChange::SetRetention { .. }
+            | VersionChange::SetLegalHold { .. } => SpaceClass::Deletion,
+            VersionChange::SetTags { .. }
+            | VersionChange::Promote { .. }
+            | VersionChange::AddDeleteMarker { .. } => SpaceClass::NewData,
+        },
+    };
+    (class, 1)
 }
 
 /// Every replica polls the voters, so that a new leader knows their space at once.

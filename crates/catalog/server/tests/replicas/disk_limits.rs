@@ -2,9 +2,11 @@
 
 use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
 use coravel_protocol::catalog::CatalogRequest;
-use coravel_protocol::command::{Operation, Refusal};
+use coravel_protocol::command::{Operation, Precondition, Refusal};
+use coravel_protocol::lifecycle::{Expiry, ExpiryTarget};
+use coravel_protocol::versions::{BucketChange, Deletion, VersionName, VersionOperation};
 use coravel_rpc::CatalogError;
-use coravel_types::Identity;
+use coravel_types::{CommitIndex, Identity, UploadId};
 use std::collections::BTreeSet;
 
 async fn restart_with_reserve(cluster: &mut Cluster, host: u32, reserved_bytes: u64) {
@@ -46,6 +48,60 @@ async fn full_majority_refuses_new_data_and_serves_reads_and_deletions() {
     wait_for_fullness(&cluster, false).await;
     writer.create_bucket("third").await.unwrap();
     cluster.assert_buckets(&["third"]).await;
+}
+
+#[tokio::test]
+async fn full_majority_refuses_new_delete_markers_and_decides_expiries() {
+    let mut cluster = Cluster::start().await;
+    let writer = Writer::open(cluster.create_client(GATEWAY)).await;
+    let set_versioning = |is_enabled| {
+        writer.run_operation(Operation::Versions(VersionOperation::ChangeBucket {
+            bucket: "versioned".into(),
+            change: BucketChange::SetVersioning { is_enabled },
+        }))
+    };
+    let delete_key = |bucket: &str, key: &str, version| {
+        writer.run_operation(Operation::Versions(VersionOperation::DeleteVersions {
+            bucket: bucket.into(),
+            deletions: vec![Deletion {
+                key: key.into(),
+                version,
+                precondition: Precondition::None,
+                bypasses_governance: false,
+            }],
+            keeps_locked_keys: None,
+        }))
+    };
+    for bucket in ["plain", "versioned"] {
+        writer.create_bucket(bucket).await.unwrap();
+    }
+    set_versioning(false).await.unwrap();
+    delete_key("versioned", "null", None).await.unwrap();
+    for host in [0, 1, 2] {
+        restart_with_reserve(&mut cluster, host, u64::MAX).await;
+    }
+    wait_for_fullness(&cluster, true).await;
+
+    let refusal = Err(CatalogError::Refused(Refusal::CatalogFull));
+    assert_eq!(delete_key("plain", "absent", None).await, Ok(()));
+    assert_eq!(delete_key("versioned", "absent", None).await, refusal);
+    assert_eq!(delete_key("versioned", "null", None).await, Ok(()));
+    set_versioning(true).await.unwrap();
+    assert_eq!(delete_key("versioned", "null", None).await, refusal);
+    let removal = delete_key("versioned", "null", Some(VersionName::Null));
+    assert_eq!(removal.await, Ok(()));
+    let expiry = writer.run_operation(Operation::Versions(VersionOperation::Expire {
+        bucket: "plain".into(),
+        rules_revision: CommitIndex(1),
+        expiries: vec![Expiry {
+            key: "upload".into(),
+            target: ExpiryTarget::Upload(UploadId([1; 16])),
+            start_unix_ms: 0,
+            due_unix_ms: 0,
+        }],
+    }));
+    // The state machine's refusal, because the bucket has no rules.
+    assert_eq!(expiry.await, Err(Refusal::PreconditionFailed.into()));
 }
 
 #[tokio::test]

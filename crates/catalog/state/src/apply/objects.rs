@@ -139,6 +139,7 @@ impl ApplyTransaction {
                 self.check_key_change(request, bucket, key, precondition)?,
             );
         }
+        self.check_marker_quota(request, changes.values())?;
         for change in changes.into_values() {
             self.delete_key(request, change)?;
         }

@@ -77,6 +77,8 @@ pub(super) struct ApplyRules {
     pub records_shared_seconds: bool,
     /// A request that its signer signed before a bucket's deletion stays out of the successor.
     pub orders_bucket_successors: bool,
+    /// A deletion that only adds delete markers to keys without an object needs room in the quota.
+    pub checks_quota_of_markers: bool,
 }
 
 impl ApplyRules {
@@ -128,6 +130,7 @@ impl ApplyRules {
             keeps_removed_positions: level >= FeatureLevel::GUARDED_ERASURE,
             records_shared_seconds: level >= FeatureLevel::GUARDED_ERASURE,
             orders_bucket_successors: level >= FeatureLevel::GUARDED_ERASURE,
+            checks_quota_of_markers: level >= FeatureLevel::GUARDED_ERASURE,
         }
     }
 }

@@ -3,11 +3,12 @@
 //! From feature level 8, a scan counts the existing segments in the order of their keys. A segment's
 //! changes are counted once the scan has passed its key.
 
-use super::ApplyTransaction;
+use super::objects::KeyChange;
 use super::segments::SHORTEST_SLOT;
+use super::{ApplyTransaction, Request};
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
-use crate::records::{LeaseNumber, SegmentKey, SegmentRecord, UsageScan};
+use crate::records::{LeaseNumber, ObjectRecord, SegmentKey, SegmentRecord, UsageScan};
 use crate::tables::{LEASES, SEGMENTS, Tables, USAGE};
 use crate::view::View;
 use coravel_protocol::usage::HospitalUsage;
@@ -59,6 +60,29 @@ impl ApplyTransaction {
         };
         self.tables
             .insert(USAGE, &Key::from_integer(hospital.0), &usage)
+    }
+
+    /// Refuses the `deletions` of keys if they delete no object, and their markers exceed the quota.
+    /// A hospital at its quota could otherwise add rows without limit.
+    pub(super) fn check_marker_quota<'a>(
+        &self,
+        request: &Request,
+        deletions: impl Iterator<Item = &'a KeyChange<'a>>,
+    ) -> RequestResult<()> {
+        let mut marker_bytes = 0;
+        for deletion in deletions {
+            let has_object =
+                (deletion.latest.as_ref()).is_some_and(ObjectRecord::is_current_object);
+            if has_object || deletion.bucket.versioning.is_none() {
+                return Ok(());
+            }
+            marker_bytes += deletion.key.len() as u64;
+        }
+        if marker_bytes > 0 && self.get_rules().checks_quota_of_markers {
+            let usage = self.tables.get_usage(request.hospital)?;
+            usage.check_quota(marker_bytes)?;
+        }
+        Ok(())
     }
 
     /// Returns `None` if the scan has not passed `segment`.

@@ -64,6 +64,42 @@ fn quota_counts_versions_parts_and_deleted_data_until_the_grace_period_ends() {
 }
 
 #[test]
+fn hospital_at_its_quota_deletes_objects_but_adds_no_marker_to_an_absent_key() {
+    for (level, is_refused) in [
+        (FeatureLevel::LIFECYCLE_AND_ERASURE, false),
+        (FeatureLevel::GUARDED_ERASURE, true),
+    ] {
+        let mut catalog = VersionHarness::with_level(level);
+        catalog.set_versioning(true).unwrap();
+        let [_, _, third] = ["a", "b", "c"].map(|key| catalog.put_version(key));
+        set_quota(&catalog, Identity::Admin, 1).unwrap();
+        let mark_keys =
+            |keys: &[&str]| Vec::from_iter(keys.iter().map(|key| build_deletion(key, None)));
+        catalog.delete_versions(mark_keys(&["a"])).unwrap();
+        catalog
+            .delete_versions(mark_keys(&["absent", "b"]))
+            .unwrap();
+        let removal = vec![
+            build_deletion("absent", None),
+            build_deletion("c", Some(third)),
+        ];
+        catalog.delete_versions(removal).unwrap();
+        let outcomes = [
+            catalog.delete_versions(mark_keys(&["a", "other"])),
+            catalog.apply_operation(Operation::DeleteObjects {
+                bucket: build_name("").bucket,
+                keys: vec!["other".into()],
+                precondition: Precondition::None,
+            }),
+        ];
+        for outcome in outcomes {
+            let exceeds_quota = matches!(outcome, Err(Refusal::QuotaExceeded { .. }));
+            assert_eq!((exceeds_quota, outcome.is_ok()), (is_refused, !is_refused));
+        }
+    }
+}
+
+#[test]
 fn scan_counts_older_segments_once_while_they_change() {
     const SCAN_BATCH_SIZE: u64 = 2048;
     let mut harness = Harness::with_level(FeatureLevel::STRICT_RESTORE);
