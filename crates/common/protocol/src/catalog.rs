@@ -83,8 +83,14 @@ pub enum CatalogRequest {
     #[n(180)]
     SignRevocationList(#[n(0)] RevocationNonce),
     /// Leader; gateways only; from feature level 7. Reply: `Result<TicketGrant, Refusal>`.
+    /// The last field is the gateway's wall clock in Unix milliseconds. It selects one of the catalog
+    /// hosts' clocks if they have not agreed since the leader's start.
     #[n(130)]
-    AcquireTicket(#[n(0)] TicketScope, #[n(1)] IncarnationFence),
+    AcquireTicket(
+        #[n(0)] TicketScope,
+        #[n(1)] IncarnationFence,
+        #[n(2)] Option<u64>,
+    ),
     /// Leader; gateways only. Restarts the timeout of the caller's ticket if it is open. Reply: `()`.
     #[n(131)]
     RenewTicket(#[n(0)] Ticket),
@@ -146,7 +152,7 @@ impl CatalogRequest {
         match self {
             Self::Query(_, fence)
             | Self::DatedQuery(_, fence)
-            | Self::AcquireTicket(_, fence)
+            | Self::AcquireTicket(_, fence, _)
             | Self::Command(_, fence)
             | Self::SettledQuery { fence, .. }
             | Self::GetCatalogAddresses(fence)
@@ -184,7 +190,7 @@ pub struct DatedOutcome {
     #[n(0)]
     pub outcome: QueryOutcome,
     /// No mutation that the query did not see has an earlier date. A version in `outcome` may have
-    /// a later one. `None` if the replica has no recent date from a leader.
+    /// a later one. `None` from a release before 0.10.0 that has no recent date from a leader.
     #[n(1)]
     pub date_unix_ms: Option<u64>,
 }

@@ -8,7 +8,7 @@ use coravel_protocol::command::{Command, Mutation, Refusal};
 use coravel_protocol::query::TypedQuery;
 use coravel_protocol::ticket::{TICKET_TIMEOUT, TicketGrant, TicketOrder, TicketScope};
 use coravel_protocol::versions::VersionOutcome;
-use coravel_runtime::Priority;
+use coravel_runtime::{Priority, read_wall_clock_ms};
 use futures::future::BoxFuture;
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -53,7 +53,8 @@ impl CatalogClient {
             future: None,
         };
         let future = acquisition.future.insert(Box::pin(async move {
-            let request = CatalogRequest::AcquireTicket(scope, catalog.get_fence());
+            let unix_ms = Some(read_wall_clock_ms());
+            let request = CatalogRequest::AcquireTicket(scope, catalog.get_fence(), unix_ms);
             let reply = catalog.send_idempotent(Route::Leader, &request).await?;
             let outcome: Result<TicketGrant, Refusal> = reply.0;
             Ok(HeldTicket {

@@ -147,16 +147,6 @@ impl ReplicaClocks {
         self.0.lock().date_clock.describe_problem(Instant::now())
     }
 
-    pub fn has_sampled_majority(&self) -> bool {
-        let date_clock = &self.0.lock().date_clock;
-        date_clock.get_unix_ms(Instant::now()).is_some()
-    }
-
-    pub fn get_date_unix_ms(&self) -> u64 {
-        self.date_ticket(None, SAMPLING_TIMEOUT)
-            .unwrap_or_else(|_| read_wall_clock_ms())
-    }
-
     /// Returns the delay until the next round.
     fn record_round(&self, readings: Vec<ClockReading>, host_count: usize) -> Duration {
         let date_clock = &mut self.0.lock().date_clock;

@@ -12,17 +12,14 @@ use coravel_protocol::command::{Command, Mutation, Refusal};
 use coravel_protocol::ticket::{Ticket, TicketGrant, TicketOrder, TicketScope};
 use coravel_types::{GatewayId, Identity};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
-
-/// A new leader that lacks the wall clocks of a majority issues no ticket for this long. It then
-/// dates tickets by its own clock.
-const SAMPLING_TIMEOUT: Duration = Duration::from_secs(2);
+use std::time::Instant;
 
 /// Needs no quorum: the state machine refuses the ticket of a deposed leader.
 pub fn issue_ticket(
     replica: &Replica,
     gateway: GatewayId,
     scope: &TicketScope,
+    gateway_unix_ms: Option<u64>,
 ) -> Result<Result<TicketGrant, Refusal>, CatalogFailure> {
     let leadership = get_leadership(replica)?;
     let (tickets, map) = (&leadership.tickets, replica.state.get_map());
@@ -33,11 +30,9 @@ pub fn issue_ticket(
     if position.and_then(|position| position.branch) != Some(tickets.branch) {
         return Err(build_unavailable("the leader has not started its branch"));
     }
-    if !replica.clocks.has_sampled_majority() && tickets.created_at.elapsed() < SAMPLING_TIMEOUT {
-        return Err(build_unavailable(
-            "the leader has not read the voters' clocks",
-        ));
-    }
+    let date_unix_ms = replica
+        .clocks
+        .date_ticket(gateway_unix_ms, tickets.created_at.elapsed())?;
     let resources = Resource::list_for_scope(gateway.hospital, scope);
     let catalog_time = leadership.clock.get_ticket_time();
     let time = tickets
@@ -51,7 +46,7 @@ pub fn issue_ticket(
         },
         position: replica.state.get_position(),
         map_version: map.version,
-        date_unix_ms: replica.clocks.get_date_unix_ms(),
+        date_unix_ms,
     }))
 }
 
