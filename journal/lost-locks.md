@@ -62,11 +62,36 @@ PutObjectLegalHold through boto3 on six nodes, with development builds on a busy
 | Without settlement | 10.3 to 10.9 ms | 250 to 274 a second |
 | With it | 51.1 to 51.3 ms | 226 to 243 a second |
 
+## Without a head, and without the bucket
+
+`accept-loss --unfenced` may miss the last head, or have none. A restored catalog then counts every digest as different, so every hospital confirms. Marking only the hospitals
+that have used Object Lock would miss one that began after the backup.
+
+A locked bucket that was created after the backup leaves no trace, and an application may create a plain one of its name long after `confirm-locks`.
+
+| Option | Result |
+|---|---|
+| No erasure of any lost write after a lost lock | One lost retention would make the lost writes of every plain bucket permanent |
+| A Bloom filter of the locked buckets' names in the head | Exact enough, but an operator could test it for guessed names |
+| The lock in each recovery record | The gateway knows neither the bucket's default nor later holds |
+| **A second digest, of the commits that enable Object Lock** | 32 to 160 more bytes. If it differs, no erasure covers lost writes in a bucket that is created afterwards |
+
+That also blocks the lost writes of a plain bucket that was lost beside a locked one, and those of a later restore in such a bucket. Their receipts say so.
+
+## Two limits that stay
+
+**Below level 10 nothing is detected.** Any replica may then be of release 0.9.0, and may lead. It issues heads without digests, and must apply each logged deletion with the same
+result as the others. So no rule that a newer replica adds can hold until the finalization.
+
+**An old catalog acknowledges deletions for up to 60 s after `accept-loss`.** A deletion involves only a gateway and the catalog. Cut both off from the nodes, and compare two
+histories: in one the nodes have fenced the catalog for a restore, and in the other they pause for 30 s. Both processes receive the same messages, and the second history must be
+served. Only settling every deletion avoids that, which takes 51 ms instead of 10 (above), and ends that promise. It would save nothing: the administrator has just accepted the loss
+of all that catalog's later commits, a lost deletion destroys no data, and the gateway reports it.
+
 ## What no server can tell
 
 The digest shows that a lock is lost, not which. The hospital finds that in its gateways' audit logs, and a confirmation without setting the lock again is its
 own decision. A lock that was set below feature level 10 is covered from the finalization on: that changes the digest of each hospital with Object Lock.
-`accept-loss --unfenced` without any reported head has nothing to compare.
 
 MinIO keeps a lock in the version's `xl.meta` on the same drives as the data, so it has no separate catalog to restore. If those drives return to a snapshot, the
 lock is gone without notice. That is inferred from its format, and was not run.

@@ -4,9 +4,11 @@ use crate::backups::{destroy_catalog, restore_host};
 use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
 use crate::failed_fsync::SyncRecorder;
 use coravel_protocol::command::Command;
-use coravel_protocol::query::{GetPosition, GetVerdicts, Verdict};
+use coravel_protocol::query::{GetPosition, GetRemovalCoverage, GetVerdicts, Verdict};
 use coravel_rpc::{CatalogClient, ClusterView};
-use coravel_types::{GroupId, Identity, LeaseId, SegmentId};
+use coravel_types::{
+    GatewayId, GroupId, HospitalId, Identity, LeaseId, SegmentId, SoftwareVersion,
+};
 
 /// Runs `operation` in a gateway process that keeps its acknowledgements in a file, and ends it.
 async fn run_gateway<T>(cluster: &Cluster, operation: impl AsyncFnOnce(CatalogClient) -> T) -> T {
@@ -124,6 +126,62 @@ async fn restore_that_lacks_the_last_write_is_reported_after_a_restart_of_its_ga
     let problem = wait_for_problem(&cluster).await;
     let expected = format!("accept-loss {}", summary.restored_position.incarnation);
     assert!(problem.contains(&expected), "{problem}");
+}
+
+#[tokio::test]
+async fn restore_reports_the_lost_writes_of_every_gateway() {
+    let mut cluster = Cluster::start().await;
+    let backup = cluster.get_path("backup");
+    cluster.create_admin().write_backup(&backup).await.unwrap();
+    let mut views = Vec::new();
+    for hospital in [1, 2].map(HospitalId) {
+        let client = cluster.create_client(Identity::Gateway(GatewayId { hospital, index: 0 }));
+        Writer::open(client.clone())
+            .await
+            .create_bucket("lost")
+            .await
+            .unwrap();
+        views.push(ClusterView::start(client));
+    }
+    destroy_catalog(&mut cluster).await;
+    restore_host(&cluster, 0, &backup).unwrap();
+    cluster.start_hosts(&HOSTS).await;
+    let admin = cluster.create_client(Identity::Admin);
+    let find_reports = async || {
+        let problems = admin.get_status().await.ok()?.processes.problems;
+        let reports = problems
+            .iter()
+            .filter(|problem| problem.description.contains("salvage"));
+        (reports.count() == views.len()).then_some(())
+    };
+    wait_until("the status names both gateways", find_reports).await;
+}
+
+#[tokio::test]
+async fn complete_report_confirms_the_leases_of_an_earlier_run() {
+    let mut cluster = Cluster::start().await;
+    let client = cluster.create_client(GATEWAY);
+    let registration = Command::RegisterSoftware(SoftwareVersion::get_own());
+    client.run_command(registration).await.unwrap();
+    let segment = open_lease(&cluster).await;
+    cluster.crash_hosts(&HOSTS).await;
+    cluster.start_hosts(&HOSTS).await;
+    let is_unconfirmed = async || {
+        let coverage = client.run_query(GetRemovalCoverage {}).await.ok()?;
+        let segments = vec![segment];
+        let verdicts = client.run_query(GetVerdicts { segments }).await.ok()?;
+        Some(coverage.has_rollback_leases || verdicts == [Verdict::Unknown])
+    };
+    let wait_for_state = |expected| async move {
+        let has_state = async || (is_unconfirmed().await? == expected).then_some(());
+        wait_until("the lease has the expected state", has_state).await
+    };
+    wait_for_state(true).await;
+    let report = async |client| {
+        let _view = ClusterView::start(client);
+        wait_for_state(false).await
+    };
+    run_gateway(&cluster, report).await;
 }
 
 #[tokio::test]
