@@ -392,6 +392,7 @@ def test_listings_follow_a_catalog_restore():
         cluster.wait_for_full_redundancy()
         restore_catalog(cluster, backup_path)
         s3 = cluster.create_client(retries={"total_max_attempts": 10})
+        create_bucket(s3, "plain-names", replaced)
         for name in [bucket, replaced]:
             for key in ["new-1", "new-2", "new-3"]:
                 s3.put_object(Bucket=name, Key=key)
@@ -446,3 +447,35 @@ def test_newest_hospital_key_alone_opens_the_names():
         damaged_path.unlink()
         run_command(BINARY, "keyring", "restore", "--file", damaged_path, "--from", cluster.directory / "backup0")
         assert inspect_object(f"{bucket}/old").returncode == 0
+
+
+def test_plain_predecessor_gets_no_key_after_a_catalog_restore():
+    with start_cluster("--gateways", 1, "--set", "catalog.replication.lease_duration=6s") as cluster:
+        s3, backup_path, gateway = cluster.create_client(), cluster.directory / "backup", cluster.get_gateway()
+        bucket = create_bucket(s3, "plain-names")
+        cluster.run_admin_command("catalog", "backup", "--output", backup_path)
+        # A settled request, so that the nodes have a head that the backup lacks.
+        s3.delete_bucket(Bucket=bucket)
+        create_bucket(s3, bucket=bucket)
+        restore_catalog(cluster, backup_path)
+        s3 = cluster.create_client(retries={"total_max_attempts": 10})
+        for _ in range(2):
+            for send_request in [s3.put_object, s3.get_object, s3.delete_object]:
+                with expect_error("InvalidRequest"):
+                    send_request(Bucket=bucket, Key=PATIENT)
+            cluster.stop_process(gateway, signal.SIGTERM)
+            cluster.start_process(gateway)
+        for replica in cluster.list_processes(role="catalog"):
+            assert find_files_with(replica["data_dir"], PATIENT) == []
+        create_bucket(s3, "plain-names", bucket)
+        s3.put_object(Bucket=bucket, Key="accepted")
+
+
+def test_gateway_with_the_form_of_a_deleted_bucket_gets_no_plain_key_logged(cluster, s3):
+    other, key = cluster.create_client(1), f"{PATIENT}-{uuid.uuid4().hex}"
+    bucket = create_bucket(other, "plain-names")
+    s3.delete_bucket(Bucket=bucket)
+    with expect_error("NoSuchBucket"):
+        other.put_object(Bucket=bucket, Key=key)
+    for replica in cluster.list_processes(role="catalog"):
+        assert find_files_with(replica["data_dir"], key) == []

@@ -378,13 +378,8 @@ impl StateMachine {
             return Ok(Ok(()));
         };
         self.run_guarded(|| {
-            let result =
-                self.0
-                    .view
-                    .load()
-                    .tables
-                    .check_key_form(hospital, bucket, mutation.name_key_id);
-            extract_outcome(result.map(drop))
+            let view = self.0.view.load();
+            extract_outcome(view.check_logged_key_form(hospital, bucket, mutation.name_key_id))
         })
     }
 

@@ -204,6 +204,9 @@ pub struct BucketEntry {
     /// `None` if the bucket's keys are plain.
     #[n(5)]
     pub sealed_names: Option<SealedNames>,
+    /// Release 0.9.0 does not send it.
+    #[n(6)]
+    pub created_at: Option<CommitIndex>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

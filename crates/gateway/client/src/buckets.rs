@@ -32,10 +32,24 @@ impl Client {
 
     /// Refused while the bucket has a version or a delete marker. Aborts its uploads and removes its settings.
     pub async fn delete_bucket(&self, bucket: &str) -> Result<()> {
-        self.run_operation(Operation::DeleteBucket {
+        let operation = Operation::DeleteBucket {
             bucket: bucket.into(),
-        })
-        .await
+        };
+        self.run_bucket_deletion(bucket, self.run_operation(operation))
+            .await
+    }
+
+    /// The leader admits plain keys until it has applied `deletion`. The ticket lasts as long, so no
+    /// such key is logged after the creation of a sealed successor.
+    async fn run_bucket_deletion(
+        &self,
+        bucket: &str,
+        deletion: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let scope = TicketScope::Bucket(bucket.into());
+        self.run_with_ticket(scope, Box::pin(deletion)).await?;
+        self.0.translator.remove_form(bucket);
+        Ok(())
     }
 
     /// Like `delete_bucket`, but refused with `BucketConfigured` if versioning is enabled, if the
@@ -53,7 +67,9 @@ impl Client {
         };
         if level >= FeatureLevel::GUARDED_ERASURE {
             let change = build_change(requires_plain_names.then_some(true));
-            return self.change_bucket(bucket, change).await;
+            return self
+                .run_bucket_deletion(bucket, self.change_bucket(bucket, change))
+                .await;
         }
         // The ticket makes a change that arrives after this request wait for the deletion.
         let deletion = async {
@@ -77,10 +93,10 @@ impl Client {
             if is_configured {
                 return Err(ClientError::Refused(Refusal::BucketConfigured));
             }
-            self.delete_bucket(bucket).await
+            let bucket = bucket.into();
+            self.run_operation(Operation::DeleteBucket { bucket }).await
         };
-        self.run_with_ticket(TicketScope::Bucket(bucket.into()), Box::pin(deletion))
-            .await
+        self.run_bucket_deletion(bucket, deletion).await
     }
 
     pub async fn get_bucket(&self, bucket: &str) -> Result<BucketEntry> {

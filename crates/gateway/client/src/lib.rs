@@ -43,6 +43,7 @@ pub use cache::clear_cache_directory;
 pub use client::Client;
 pub use config::{AuditConfig, ClientConfig};
 pub use coravel_admission::Reservation;
+pub use coravel_names::SealedHistory;
 pub use coravel_protocol::command::{
     ObjectName, Precondition, Refusal, SettingName, SignatureDate,
 };

@@ -5,7 +5,7 @@
 
 use crate::requester::record_date;
 use crate::{Client, Result};
-use coravel_names::{KeyForm, ListedEntry};
+use coravel_names::{KeyForm, ListedEntry, SealedHistory};
 use coravel_protocol::command::Operation;
 use coravel_protocol::erasure::RemovalPage;
 use coravel_protocol::query::{ListPage, TypedQuery};
@@ -27,7 +27,21 @@ impl Client {
         })
         .await?;
         translator.insert_form(bucket, Some(name_key));
+        // After a failure, `maintain_sealed_buckets` records the bucket.
+        if let Ok(entry) = self.get_bucket(bucket).await {
+            drop(translator.record_bucket(&entry));
+        }
         Ok(())
+    }
+
+    /// Permits plain keys in `bucket`, although this client has known a later, sealed one of its name.
+    pub fn accept_plain_bucket(&self, bucket: &str) {
+        self.0.translator.accept_plain_bucket(bucket);
+    }
+
+    /// Adds `history` to this client's, and returns the result.
+    pub fn merge_sealed_history(&self, history: &SealedHistory) -> SealedHistory {
+        self.0.translator.merge_history(history)
     }
 
     /// Returns whether this client has used `bucket` and found it sealed. A listing of such a

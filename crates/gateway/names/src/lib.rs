@@ -12,9 +12,11 @@ mod lister;
 mod maintenance;
 mod page;
 mod scanner;
+mod sealed_history;
 mod sorter;
 mod translator;
 
 pub use error::{NameError, Result};
 pub use lister::{DatedPage, ListedEntry, Lister};
+pub use sealed_history::SealedHistory;
 pub use translator::{KeyForm, Translator};

@@ -1,6 +1,6 @@
 //! Replaces the plain keys of requests with those that the catalog stores.
 
-use crate::{NameError, Result};
+use crate::{NameError, Result, SealedHistory};
 use arc_swap::ArcSwap;
 use coravel_protocol::command::{Command, Operation, Refusal};
 use coravel_protocol::history::BranchId;
@@ -27,6 +27,7 @@ pub struct Translator {
     pub(crate) keyring: Arc<ArcSwap<Keyring>>,
     /// By bucket. The catalog refuses the keys of an outdated one.
     forms: RwLock<BTreeMap<String, KeyForm>>,
+    history: Mutex<SealedHistory>,
     /// The date of the last dated query.
     last_date_unix_ms: Mutex<Option<u64>>,
 }
@@ -85,6 +86,7 @@ impl Translator {
             hospital,
             keyring,
             forms: RwLock::default(),
+            history: Mutex::default(),
             last_date_unix_ms: Mutex::default(),
         }
     }
@@ -100,12 +102,12 @@ impl Translator {
             .then(|| map.membership.feature_level >= FeatureLevel::LIFECYCLE_AND_ERASURE)
     }
 
-    /// Queries the catalog only for a bucket that this process has not used yet.
+    /// Queries the catalog only for a bucket that this process has not used yet. The feature level
+    /// proves no bucket plain, because the map may be outdated.
     pub async fn get_form(&self, bucket: &str) -> Result<KeyForm> {
         let cached = self.forms.read().get(bucket).cloned();
         match cached {
             Some(form) => Ok(form),
-            None if self.supports_sealed_names() == Some(false) => Ok(KeyForm::default()),
             None => self.fetch_form(bucket).await,
         }
     }
@@ -114,17 +116,49 @@ impl Translator {
     pub fn fetch_form(&self, bucket: &str) -> impl Future<Output = Result<KeyForm>> {
         Box::pin(async move {
             self.remove_form(bucket);
-            let query = GetBucket {
-                bucket: bucket.into(),
-            };
             // Unlike `GetNameKey`, every release answers it.
-            let stored = match self.get_catalog().run_query(query).await?.sealed_names {
+            let read_entry = || {
+                let bucket = bucket.into();
+                self.get_catalog().run_query(GetBucket { bucket })
+            };
+            let mut entry = read_entry().await?;
+            // The response may precede the creation of the sealed bucket.
+            if self.record_bucket(&entry).is_err() {
+                entry = read_entry().await?;
+                self.record_bucket(&entry)?;
+            }
+            let stored = match entry.sealed_names {
                 Some(_) => self.fetch_name_key(bucket).await?,
                 None => None,
             };
             let name_key = stored.map(|stored| self.open_name_key(bucket, &stored));
             Ok(self.insert_form(bucket, name_key.transpose()?))
         })
+    }
+
+    /// Adds `entry` to the `SealedHistory`, and refuses the plain predecessor of a sealed bucket.
+    pub fn record_bucket(&self, entry: &BucketEntry) -> Result<(), Refusal> {
+        let mut history = self.history.lock();
+        history.record_bucket(entry);
+        if !history.is_outdated_bucket(entry) {
+            return Ok(());
+        }
+        let reason = "the bucket had sealed names, but the catalog has lost its creation and has its \
+                      plain predecessor. To send it plain keys, repeat CreateBucket at this gateway \
+                      with the LocationConstraint plain-names and the configure right"
+            .into();
+        Err(Refusal::InvalidRequest { reason })
+    }
+
+    pub fn accept_plain_bucket(&self, bucket: &str) {
+        self.history.lock().accept_plain_bucket(bucket);
+    }
+
+    /// Adds `other` to the `SealedHistory`, and returns the result.
+    pub fn merge_history(&self, other: &SealedHistory) -> SealedHistory {
+        let mut history = self.history.lock();
+        history.merge_history(other);
+        history.clone()
     }
 
     pub fn open_name_key(&self, bucket: &str, stored: &SealedNameKey) -> Result<NameKey> {
@@ -167,7 +201,10 @@ impl Translator {
 
     /// Removes each cached form that differs from `entries`, which are all of the hospital's buckets.
     pub(crate) fn retain_forms(&self, entries: &[BucketEntry]) {
-        let ids = BTreeMap::from_iter(entries.iter().map(|entry| {
+        let entries = entries
+            .iter()
+            .filter(|entry| self.record_bucket(entry).is_ok());
+        let ids = BTreeMap::from_iter(entries.map(|entry| {
             let id = entry.sealed_names.map(|names| names.name_key_id);
             (&entry.bucket, id)
         }));

@@ -33,8 +33,10 @@ pub async fn start_client(
     config: &GatewayConfig,
 ) -> Result<Client, GatewayError> {
     let keyring = load_keyring(&config.keyring_file)?;
-    SafetyRecord::apply_revocations(config, &context.endpoint).await?;
-    Ok(Client::start(context, config.client.clone(), keyring)?)
+    let sealed_history = SafetyRecord::apply_revocations(config, &context.endpoint).await?;
+    let client = Client::start(context, config.client.clone(), keyring)?;
+    client.merge_sealed_history(&sealed_history);
+    Ok(client)
 }
 
 /// Adds a revoked access key to the gateway's record. The gateway then refuses the key, even if
@@ -77,6 +79,7 @@ pub async fn run_gateway(
     let record = SafetyRecord::open(&config, &context.endpoint).await?;
     let client = Client::start(&context, config.client.clone(), keyring)?;
     record.record_acknowledgements(&client).await;
+    record.exchange_sealed_history(&client);
     client.set_name_index_file(config.get_data_directory().join(NAME_INDEX_FILE));
     if let Some(cache_server) = start_cache(&config, &client, &audit_log)? {
         let executors = context.endpoint.get_executors();

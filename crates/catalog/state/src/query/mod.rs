@@ -23,7 +23,7 @@ use crate::validation::{check_not_revoked, require_gateway, require_node, valida
 use crate::view::View;
 use coravel_protocol::command::{Refusal, SettingName};
 use coravel_protocol::query::*;
-use coravel_types::{HospitalId, Identity, NameKeyId};
+use coravel_types::{CommitIndex, HospitalId, Identity, NameKeyId};
 use minicbor::bytes::ByteVec;
 
 /// Encodes `response`, whose type `query` selects.
@@ -228,5 +228,6 @@ fn build_bucket_entry(bucket: String, record: BucketRecord) -> BucketEntry {
         created_unix_ms: record.created_unix_ms,
         versioning: record.versioning,
         sealed_names: record.sealed_names,
+        created_at: Some(CommitIndex(record.number.0)),
     }
 }

@@ -12,7 +12,7 @@ use coravel_protocol::command::Refusal;
 use coravel_protocol::history::BranchPosition;
 use coravel_protocol::names::*;
 use coravel_protocol::query::{Query, ReadSealedKeys, ScanSealedKeys};
-use coravel_types::{HospitalId, Identity, ManifestSummary, NameKeyId};
+use coravel_types::{FeatureLevel, HospitalId, Identity, ManifestSummary, NameKeyId};
 use std::collections::BTreeSet;
 
 /// Only the gateway knows whether a changed key belongs to the page, so each gets a few rows.
@@ -67,6 +67,23 @@ impl Tables {
 }
 
 impl View {
+    /// Checks keys before they are logged. An absent bucket takes no plain ones, because the log may
+    /// already have its creation as a sealed one.
+    pub(crate) fn check_logged_key_form(
+        &self,
+        hospital: HospitalId,
+        bucket: &str,
+        name_key_id: Option<NameKeyId>,
+    ) -> RequestResult<()> {
+        let record = self.tables.check_key_form(hospital, bucket, name_key_id)?;
+        let level = self.state.map.membership.feature_level;
+        if record.is_none() && name_key_id.is_none() && level >= FeatureLevel::LIFECYCLE_AND_ERASURE
+        {
+            return Err(Refusal::WrongKeyForm.into());
+        }
+        Ok(())
+    }
+
     pub(super) fn check_query_key_form(
         &self,
         caller: Identity,

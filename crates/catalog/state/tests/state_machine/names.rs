@@ -209,3 +209,30 @@ fn deletion_that_requires_plain_names_keeps_a_sealed_successor() {
         assert_eq!(catalog.change_bucket(change), expected);
     }
 }
+
+#[test]
+fn plain_key_of_an_absent_bucket_is_refused_before_it_is_logged() {
+    for (level, expected) in [
+        (FeatureLevel::VERSIONS_AND_NODE_MAPS, Ok(())),
+        (
+            FeatureLevel::LIFECYCLE_AND_ERASURE,
+            Err(Refusal::WrongKeyForm),
+        ),
+    ] {
+        let mut catalog = VersionHarness::with_level(level);
+        let bucket = BUCKET.into();
+        catalog
+            .apply_operation(Operation::DeleteBucket { bucket })
+            .unwrap();
+        let harness = &mut catalog.harness;
+        let (start, deletion) = (
+            harness.machine.get_position(),
+            build_delete("a", Precondition::None),
+        );
+        let Command::Mutate(mutation) = harness.writer.build_mutation(start, deletion) else {
+            unreachable!("build_mutation returns a mutation");
+        };
+        let outcome = harness.machine.check_key_form(GATEWAY.hospital, &mutation);
+        assert_eq!(outcome.unwrap(), expected);
+    }
+}

@@ -82,6 +82,9 @@ pub(super) async fn create_bucket(
     // A later deletion waits for the ticket, and so for the check of the existing bucket.
     let scope = TicketScope::Bucket(bucket.clone());
     client.run_with_ticket(scope, Box::pin(creation)).await?;
+    if names_option == Some(false) && caller.has_right(Right::Configure, bucket, Resource::Bucket) {
+        client.accept_plain_bucket(bucket);
+    }
     Ok(S3Response::new(CreateBucketOutput {
         location: Some(format!("/{}", input.bucket)),
     }))
