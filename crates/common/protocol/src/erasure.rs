@@ -171,6 +171,9 @@ pub struct RemovalCoverage {
     /// The commit that recorded a loss of locks of the caller's hospital, until `Command::ConfirmLocks`.
     #[n(3)]
     pub locks_lost_at: Option<CommitIndex>,
+    /// The catalog's time, by which removals are trimmed. Release 0.9.0 does not send it.
+    #[n(4)]
+    pub catalog_unix_ms: Option<u64>,
 }
 
 /// Projections of one hospital with the verdict "unknown": a restore or a rollback of the catalog

@@ -10,7 +10,7 @@ use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::erasure_sweeps::UnknownSegments;
 use crate::error::MaintenanceError;
 use crate::restore_checks::wait_for_confirmed_incarnation;
-use coravel_protocol::query::Verdict;
+use coravel_protocol::query::{GetRemovalCoverage, Verdict};
 use coravel_service::Readiness;
 use coravel_store::{LogPosition, StoreError};
 use coravel_types::{GroupId, SegmentId};
@@ -90,6 +90,16 @@ pub async fn sweep_orphans(
     batch_delay: Duration,
 ) -> Result<u64, MaintenanceError> {
     let (state, started_at) = (&context.checkpointer.state, SystemTime::now());
+    let mut catalog_unix_ms = None;
+    if scope == SweepScope::AllRecords {
+        // The catalog refuses it below the feature level of erasures.
+        let coverage = context
+            .view
+            .get_catalog()
+            .run_query(GetRemovalCoverage {})
+            .await;
+        catalog_unix_ms = coverage.ok().and_then(|coverage| coverage.catalog_unix_ms);
+    }
     let current_cause = context.erasure_sweeps.lock().get_current_cause();
     let erasure_cause = current_cause.filter(|_| scope == SweepScope::AllRecords);
     let mut sweep = Sweep {
@@ -131,6 +141,7 @@ pub async fn sweep_orphans(
     let progress = state.get_sweep_progress();
     if scope == SweepScope::AllRecords && sweep.is_complete {
         progress.last_full_sweep_start = Some(started_at);
+        progress.last_full_sweep_catalog_ms = catalog_unix_ms;
     }
     progress.last_whole_group = last_whole_group;
     for (group, mark) in marks {

@@ -125,6 +125,7 @@ impl View {
         let history = &self.state.lock_history;
         Ok(RemovalCoverage {
             has_unlisted_grace_periods,
+            catalog_unix_ms: self.state.unix_ms,
             has_rollback_leases: hospital
                 .is_some_and(|hospital| hiding_hospitals.contains(&hospital)),
             locks_lost_at: hospital.and_then(|hospital| history.find_unconfirmed_loss(hospital)),

@@ -55,6 +55,9 @@ pub struct SweepProgress {
     /// The start of the last sweep that listed every record, and deleted every dead one.
     #[n(2)]
     pub last_full_sweep_start: Option<SystemTime>,
+    /// The catalog's time at that start, if it was known.
+    #[n(3)]
+    pub last_full_sweep_catalog_ms: Option<u64>,
 }
 
 /// A position in a group's log. Every record before it has been live during this assignment.

@@ -7,7 +7,8 @@ use crate::context::NodeContext;
 use crate::error::MaintenanceError;
 use crate::uncommitted::classify_uploads;
 use coravel_protocol::erasure::{
-    LostProjections, MAX_ERASED_SEGMENT_COUNT, MAX_LOST_PROJECTION_COUNT, MAX_SWEEP_AGE, SweepCause,
+    LostProjections, MAX_ERASED_SEGMENT_COUNT, MAX_LOST_PROJECTION_COUNT, MAX_SWEEP_AGE,
+    RemovalCoverage,
 };
 use coravel_protocol::node::NodeFailure;
 use coravel_protocol::query::{GetRemovalCoverage, Verdict};
@@ -71,11 +72,11 @@ pub async fn confirm_sweep(
     after: Option<SegmentId>,
 ) -> Result<LostProjections, RequestError> {
     let query = context.view.get_catalog().run_query(GetRemovalCoverage {});
-    let cause = query.await.map_err(MaintenanceError::from)?.sweep_cause;
-    if cause.is_some() && after.is_none() {
+    let coverage = query.await.map_err(MaintenanceError::from)?;
+    if coverage.sweep_cause.is_some() && after.is_none() {
         classify_uploads(context, &context.uncommitted.list_segments(hospital)).await?;
     }
-    let Some(segments) = find_sweep_result(context, cause, hospital, after).await else {
+    let Some(segments) = find_sweep_result(context, coverage, hospital, after).await else {
         let reason = "it is checking its whole disk for data that was deleted earlier";
         return Err(report_unavailable(reason).into());
     };
@@ -106,22 +107,33 @@ pub async fn confirm_sweep(
     Ok(page)
 }
 
-/// A periodic sweep omits records, so it does not show that the node has missed no dead entry.
-fn has_recent_full_sweep(context: &NodeContext) -> bool {
+/// A periodic sweep omits records, so it does not show that the node has missed no dead entry. The
+/// node's own clock may have stood still while it was down, so the catalog's time must agree.
+fn has_recent_full_sweep(context: &NodeContext, catalog_unix_ms: Option<u64>) -> bool {
     let mut state = context.checkpointer.state.lock();
-    let start = state.get_sweep_progress().last_full_sweep_start;
-    start.is_some_and(|start| start.elapsed().is_ok_and(|age| age <= MAX_SWEEP_AGE))
+    let progress = state.get_sweep_progress();
+    let age = progress
+        .last_full_sweep_start
+        .and_then(|start| start.elapsed().ok());
+    let catalog_age = catalog_unix_ms.map_or(age, |now_ms| {
+        let age_ms = now_ms.saturating_sub(progress.last_full_sweep_catalog_ms?);
+        Some(Duration::from_millis(age_ms))
+    });
+    [age, catalog_age]
+        .iter()
+        .all(|age| age.is_some_and(|age| age <= MAX_SWEEP_AGE))
 }
 
-/// Starts a sweep of all records unless the last one is recent and follows `cause`. Returns `None`
+/// Starts a sweep of all records unless the last one is recent and follows the sweep cause. Returns `None`
 /// until that has ended.
 async fn find_sweep_result(
     context: &NodeContext,
-    cause: Option<SweepCause>,
+    coverage: RemovalCoverage,
     hospital: HospitalId,
     after: Option<SegmentId>,
 ) -> Option<Vec<SegmentId>> {
-    let is_overdue = !has_recent_full_sweep(context);
+    let (cause, catalog_unix_ms) = (coverage.sweep_cause, coverage.catalog_unix_ms);
+    let is_overdue = !has_recent_full_sweep(context, catalog_unix_ms);
     let list_segments = || {
         cause.map_or(Some(Vec::new()), |cause| {
             let sweeps = context.erasure_sweeps.lock();
@@ -136,7 +148,7 @@ async fn find_sweep_result(
     }
     list_segments()?;
     let wait_for_sweep = async {
-        while !has_recent_full_sweep(context) {
+        while !has_recent_full_sweep(context, catalog_unix_ms) {
             sleep(SWEEP_POLL_INTERVAL).await;
         }
     };

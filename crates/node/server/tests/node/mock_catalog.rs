@@ -24,6 +24,7 @@ pub struct CatalogState {
     /// A segment without an entry is `Retained`.
     pub verdicts: BTreeMap<SegmentId, Verdict>,
     pub sweep_cause: Option<SweepCause>,
+    pub unix_ms: u64,
     pub is_unavailable: bool,
     pub are_maps_refused: bool,
     /// Queries of verdicts wait while this is set.
@@ -181,6 +182,7 @@ impl CatalogState {
             }
             Query::GetRemovalCoverage(_) => GetRemovalCoverage::encode_response(&RemovalCoverage {
                 locks_lost_at: None,
+                catalog_unix_ms: Some(self.unix_ms),
                 has_unlisted_grace_periods: false,
                 has_rollback_leases: false,
                 sweep_cause: self.sweep_cause,

@@ -1,12 +1,13 @@
 //! What the periodic orphan sweep asks the catalog.
 
 use crate::cluster::*;
-use coravel_protocol::erasure::LostProjections;
+use coravel_protocol::erasure::{LostProjections, MAX_SWEEP_AGE};
 use coravel_protocol::node::{NodeFailure, NodeRequest};
 use coravel_protocol::query::Verdict;
 use coravel_types::GroupId;
 use futures::{StreamExt, stream};
 use std::time::Duration;
+use tokio::time::timeout;
 
 /// A sweep checks whole groups until it has filled one query, which one of these groups does.
 const GROUP_SIZE: u32 = 512;
@@ -123,6 +124,34 @@ async fn receipt_needs_one_recent_sweep_of_all_records() {
         .update_state(|state| state.are_verdicts_blocked = true);
     let reply = node.call_node(GATEWAY, request).await;
     assert_eq!(reply, Ok(LostProjections::default()));
+}
+
+#[tokio::test]
+async fn sweep_that_is_old_by_the_catalogs_time_confirms_no_receipt() {
+    let cluster = Cluster::start();
+    let node = cluster.start_node(0, |_| {}).await;
+    let orphan = node.store_segment(1).await;
+    node.wait_until_complete().await;
+    let wait_for_receipt = async || {
+        let request = NodeRequest::ConfirmSweep { after: None };
+        while node
+            .call_node::<LostProjections>(GATEWAY, request.clone())
+            .await
+            .is_err()
+        {}
+    };
+    timeout(Duration::from_secs(60), wait_for_receipt())
+        .await
+        .unwrap();
+    hide_orphan(&cluster, &orphan);
+    let age_ms = 2 * MAX_SWEEP_AGE.as_millis() as u64;
+    cluster
+        .catalog
+        .update_state(|state| state.unix_ms += age_ms);
+    timeout(Duration::from_secs(60), wait_for_receipt())
+        .await
+        .unwrap();
+    assert!(!node.find_stored(&orphan).exists());
 }
 
 #[tokio::test]
