@@ -55,8 +55,10 @@ replaces one with other stored keys. `query/ambiguous_dates.rs` decides all thre
 | Refuse only dates after the last surviving commit | Exact, but needs a list of all losses, which old levels lack |
 | **Refuse dates between the version's and the last loss** | Chosen. It needs no new state, and the last loss covers all earlier ones. A client that sends `Last-Modified` keeps its 304. One that sends the time of its download downloads once more |
 
-Two bounds need level 10. A lost version may share the second of the last surviving mutation, so each branch stores that second. And the first attempt ended the
-range at the restore command, although the old catalog can serve until the restored one has fenced it. A rollback counts only once a gateway has reported it, and
+Two bounds need level 10. A lost version may share the second of the last surviving mutation, so each branch stores that second. The range ends at the first
+mutation after the loss, and is open until then. The first attempt ended it at the restore command, although the old catalog can serve until it is fenced. The second
+used the leader's wall clock at that fence, and a model tester got 304 again by restoring on the one host whose clock was 10 minutes slow. Only a mutation has a
+date on which a majority agrees. A rollback counts only once a gateway has reported it, and
 only for that hospital.
 
 ## Check at the commit

@@ -132,6 +132,7 @@ def test_date_of_a_version_that_a_catalog_restore_has_lost_confirms_nothing():
         assert read_object(s3, bucket, "k", IfModifiedSince=lost_date) == b"kept"
         with expect_error("PreconditionFailed"):
             s3.get_object(**name, IfUnmodifiedSince=lost_date, Range="bytes=2-")
+        put_version(s3, bucket, "first write after the restore")
         for date in [kept_date, datetime.now(UTC) + timedelta(minutes=1)]:
             with expect_error("304"):
                 s3.get_object(**name, IfModifiedSince=date)

@@ -85,6 +85,10 @@ pub struct Header {
     /// `wall_clock_offset_ms` when the catalog reached feature level 10.
     #[n(17)]
     pub maintenance_offset_ms: Option<i64>,
+    /// Whether no mutation has followed the last restore or report of a rollback. False is stored as
+    /// `None`, like every value below feature level 10.
+    #[n(18)]
+    pub is_loss_undated: Option<bool>,
 }
 
 /// The segments that the hospitals' usage counts.

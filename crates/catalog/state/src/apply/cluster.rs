@@ -120,6 +120,7 @@ impl ApplyTransaction {
         self.require_feature_level(FeatureLevel::STRICT_RECOVERY)?;
         let mut reports = self.tables.read_rollback_reports()?;
         reports.insert(gateway, self.get_index());
+        self.mark_undated_loss();
         self.tables.insert(
             ROLLBACKS_ROW.0,
             &Key::from_integer(ROLLBACKS_ROW.1),
@@ -160,6 +161,7 @@ impl ApplyTransaction {
         restored_unix_ms: u64,
     ) -> RequestResult<()> {
         self.record_restore(restored_unix_ms)?;
+        self.mark_undated_loss();
         if self.get_rules().stores_restore_time {
             self.state.header.restored_unix_ms = Some(restored_unix_ms);
         }

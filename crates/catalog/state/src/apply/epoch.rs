@@ -15,13 +15,6 @@ impl ApplyTransaction {
         if record.revision != current.map_or(0, |current| current.revision) + 1 {
             return Err(Refusal::Conflict.into());
         }
-        let header = &self.state.header;
-        if header.is_restored()
-            && record.incarnation == header.incarnation
-            && current.is_none_or(|current| current.incarnation != record.incarnation)
-        {
-            self.record_fence_date()?;
-        }
         let key = Key::from_integer(EPOCH_ROW.1);
         self.tables.insert(EPOCH_ROW.0, &key, record)?;
         self.state.epoch_record = Some(Arc::new(record.clone()));

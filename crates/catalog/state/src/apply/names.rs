@@ -46,6 +46,7 @@ impl ApplyTransaction {
         request: &Request,
         mutation: &Mutation,
     ) -> RequestResult<MutationRecord> {
+        self.date_last_loss(request)?;
         let operation = &mutation.operation;
         let Some((bucket, keys)) = operation.get_keys() else {
             return self.apply_operation(request, operation);

@@ -77,11 +77,24 @@ impl ApplyTransaction {
         })
     }
 
-    /// Call it when a restored catalog starts its first lease epoch. The old one may have served until then.
-    pub(super) fn record_fence_date(&mut self) -> StateResult<()> {
-        let offset_ms = self.state.header.wall_clock_offset_ms.unwrap_or(0);
-        let unix_ms = self.unix_ms.saturating_add_signed(offset_ms);
-        self.edit_loss_bounds(|bounds| bounds.fenced_unix_ms = Some(unix_ms))
+    /// Call it at a restore, and at the report of a rollback.
+    pub(super) fn mark_undated_loss(&mut self) {
+        self.state.header.is_loss_undated = self.get_rules().records_shared_seconds.then_some(true);
+    }
+
+    /// Call it for every mutation. The first after a loss has the first date on which a majority of
+    /// the clocks agrees, and at which an old catalog can no longer serve.
+    pub(super) fn date_last_loss(&mut self, request: &Request) -> StateResult<()> {
+        if self.state.header.is_loss_undated.take().is_none() {
+            return Ok(());
+        }
+        let index = self.get_index();
+        self.edit_loss_bounds(|bounds| {
+            bounds.end_dates.insert(index, request.proposed_unix_ms);
+            if bounds.end_dates.len() > MAX_BRANCH_COUNT {
+                bounds.end_dates.pop_first();
+            }
+        })
     }
 
     /// Returns the `version_times` of the marker of `bucket`, which `request` deletes. A plain bucket

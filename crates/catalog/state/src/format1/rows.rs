@@ -121,7 +121,7 @@ define_frozen! {
         segment_count: u64,
         allow_shared_hosts: bool,
         rebuilding_operators: [Option<OperatorId>; 6],
-    } with { limits: crate::Limits::INITIAL, restored_unix_ms: None, wall_clock_offset_ms: None, first_ticket: None, last_date_unix_ms: None, noncurrent_version_count: None, usage_scan: None, maintenance_offset_ms: None }
+    } with { limits: crate::Limits::INITIAL, restored_unix_ms: None, wall_clock_offset_ms: None, first_ticket: None, last_date_unix_ms: None, noncurrent_version_count: None, usage_scan: None, is_loss_undated: None, maintenance_offset_ms: None }
 
     struct GroupSummary => crate::group_summary::GroupSummary {
         live_count: u64,

@@ -6,9 +6,9 @@ use crate::keys::Key;
 use crate::records::{BucketRecord, ObjectRecord};
 use crate::tables::{META, Table, Tables};
 use crate::view::View;
-use coravel_types::HospitalId;
+use coravel_types::{CommitIndex, HospitalId};
 use minicbor::{Decode, Encode};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The resolution of `Last-Modified` and of the date conditions.
 pub(crate) const HTTP_DATE_RESOLUTION_MS: u64 = 1000;
@@ -21,9 +21,9 @@ pub(crate) struct LossBounds {
     /// The second of the last mutation before each recent branch.
     #[n(0)]
     pub branch_seconds: BTreeSet<u64>,
-    /// The leader's wall clock when the lease of the last restore's predecessor had ended.
+    /// The index and the date of the first mutation after each recent loss.
     #[n(1)]
-    pub fenced_unix_ms: Option<u64>,
+    pub end_dates: BTreeMap<CommitIndex, u64>,
 }
 
 pub(super) struct AmbiguousDates {
@@ -71,12 +71,18 @@ impl View {
         let bounds = self.tables.read_loss_bounds()?;
         dates.is_shared |=
             (bounds.branch_seconds).contains(&(date_unix_ms / HTTP_DATE_RESOLUTION_MS));
-        dates.lost_until_unix_ms = if lost_at == header.incarnation_started_at {
-            header.restored_unix_ms.max(bounds.fenced_unix_ms)
-        } else {
-            let branch = self.tables.read_branches()?.find_branch_before(lost_at);
-            branch.map(|branch| branch.started_unix_ms)
-        };
+        dates.lost_until_unix_ms =
+            if let Some((_, &unix_ms)) = bounds.end_dates.range(lost_at..).next() {
+                Some(unix_ms)
+            } else if header.is_loss_undated.is_some() {
+                Some(u64::MAX)
+            } else if lost_at == header.incarnation_started_at {
+                // A loss below feature level 10 has only the clock of one host.
+                header.restored_unix_ms
+            } else {
+                let branch = self.tables.read_branches()?.find_branch_before(lost_at);
+                branch.map(|branch| branch.started_unix_ms)
+            };
         Ok(dates)
     }
 }

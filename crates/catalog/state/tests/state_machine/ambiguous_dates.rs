@@ -4,11 +4,11 @@ use crate::fixture::*;
 use crate::harness::*;
 use crate::names::ID;
 use crate::version_harness::*;
-use coravel_catalog_state::{EpochRecord, InternalCommand};
+use coravel_catalog_state::InternalCommand;
 use coravel_protocol::command::Operation;
 use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::query::{LookupObject, SealedQuery, TypedQuery};
-use coravel_types::{CatalogIncarnation, FeatureLevel, GatewayId, HospitalId};
+use coravel_types::{FeatureLevel, GatewayId, HospitalId};
 
 impl VersionHarness {
     /// Returns whether the date of `key` is shared, and its `lost_until_unix_ms`.
@@ -73,27 +73,30 @@ fn restore_makes_the_dates_since_an_older_version_ambiguous() {
     let harness = &catalog.harness;
     harness.restore_backup(&harness.export_snapshot(), 2);
     catalog.restart_branch();
+    assert_eq!(catalog.get_ambiguity("old"), (false, Some(u64::MAX)));
+    catalog.harness.writer = catalog.harness.catalog.open_lease(GATEWAY);
+    // Neither the restore nor the election has a date on which the clocks agree.
+    catalog.date_unix_ms += 600_000;
+    catalog.put_version("new");
+    let end_unix_ms = Some(catalog.date_unix_ms);
+    catalog.put_version("new");
+    assert_eq!(catalog.get_ambiguity("old"), (false, end_unix_ms));
+    assert_eq!(catalog.get_ambiguity("last"), (true, end_unix_ms));
+}
+
+#[test]
+fn restore_below_level_10_is_dated_by_its_host() {
+    let mut catalog = VersionHarness::with_level(FeatureLevel::LIFECYCLE_AND_ERASURE);
+    catalog.put_version("old");
+    let harness = &catalog.harness;
+    harness.restore_backup(&harness.export_snapshot(), 2);
     assert_eq!(catalog.get_ambiguity("old"), (false, Some(harness.unix_ms)));
-    assert_eq!(catalog.get_ambiguity("last"), (true, Some(harness.unix_ms)));
-    // The old catalog can serve until the restored one starts its lease epoch.
-    let fenced_unix_ms = Some(catalog.date_unix_ms + 60_000);
-    for revision in [1, 2] {
-        catalog.advance_clocks(60_000);
-        let command = InternalCommand::SetEpochRecord(Box::new(EpochRecord {
-            revision,
-            incarnation: CatalogIncarnation(2),
-            ..EpochRecord::default()
-        }));
-        catalog.harness.apply_internal(command).unwrap();
-        assert_eq!(catalog.get_ambiguity("old"), (false, fenced_unix_ms));
-    }
 }
 
 #[test]
 fn rollback_makes_dates_ambiguous_only_for_older_versions_of_its_hospital() {
     let mut catalog = VersionHarness::with_two_seconds();
     catalog.restart_branch();
-    let elected_unix_ms = Some(catalog.date_unix_ms);
     let other_gateway = GatewayId {
         hospital: HospitalId(GATEWAY.hospital.0 + 1),
         ..GATEWAY
@@ -104,8 +107,9 @@ fn rollback_makes_dates_ambiguous_only_for_older_versions_of_its_hospital() {
         catalog.harness.apply_internal(command).unwrap();
     }
     catalog.put_version("new");
-    assert_eq!(catalog.get_ambiguity("old"), (false, elected_unix_ms));
-    assert_eq!(catalog.get_ambiguity("last"), (true, elected_unix_ms));
+    let end_unix_ms = Some(catalog.date_unix_ms);
+    assert_eq!(catalog.get_ambiguity("old"), (false, end_unix_ms));
+    assert_eq!(catalog.get_ambiguity("last"), (true, end_unix_ms));
     assert_eq!(catalog.get_ambiguity("new"), (false, None));
 }
 
