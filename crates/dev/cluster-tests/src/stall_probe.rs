@@ -1,40 +1,51 @@
-//! Measures the stalls of the test machine, independently of the cluster's processes.
+//! Measures the stalls of the test machine, independently of the code under test.
 
+use crate::TestCluster;
+use coravel_devcluster::{ClusterDescription, Role};
 use coravel_history::{MIN_STALL_US, Recorder};
 use coravel_s3_client::S3Error;
+use procfs::process::{Process, Task};
+use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const RUN_QUEUE_INTERVAL: Duration = Duration::from_millis(50);
+/// The threads of a gateway that read requests.
+const REQUEST_THREAD_NAMES: [&str; 2] = ["foreground", "upload"];
 
-/// A thread that sleeps and syncs one byte on the clusters' file system, in a loop.
-pub struct StallProbe {
+type Stalls = Vec<Range<i64>>;
+
+/// Reports each delay of a thread that sleeps and syncs one byte on the clusters' file system, and
+/// each long wait of a gateway's thread for a core. Upload threads have a low priority, so they can
+/// wait while the probe's thread does not.
+pub struct StallProbe([Sampler; 2]);
+
+struct Sampler {
     stop_sender: mpsc::Sender<()>,
-    thread: JoinHandle<io::Result<Vec<Range<i64>>>>,
+    thread: JoinHandle<io::Result<Stalls>>,
 }
 
-impl StallProbe {
-    pub fn start(recorder: Arc<Recorder>) -> Self {
+impl Sampler {
+    /// Calls `find_stall` after each `interval`, and once more at the end.
+    fn start(
+        interval: Duration,
+        mut find_stall: impl FnMut() -> io::Result<Option<Range<i64>>> + Send + 'static,
+    ) -> Self {
         let (stop_sender, stop_receiver) = mpsc::channel();
-        let mut start_us = recorder.get_time_us();
         let thread = std::thread::spawn(move || {
-            let (file, mut stalls) = (tempfile::tempfile()?, Vec::new());
+            let mut stalls = Vec::new();
             loop {
-                let signal = stop_receiver.recv_timeout(PROBE_INTERVAL);
-                file.write_all_at(&[0], 0)?;
-                file.sync_data()?;
-                let end_us = recorder.get_time_us();
-                if end_us - start_us >= MIN_STALL_US + PROBE_INTERVAL.as_micros() as i64 {
-                    stalls.push(start_us..end_us);
-                }
+                let signal = stop_receiver.recv_timeout(interval);
+                stalls.extend(find_stall()?);
                 if signal != Err(mpsc::RecvTimeoutError::Timeout) {
                     return Ok(stalls);
                 }
-                start_us = end_us;
             }
         });
         Self {
@@ -43,11 +54,74 @@ impl StallProbe {
         }
     }
 
-    /// Ends the probe, and returns its delayed iterations in the recorder's time.
-    pub fn collect_stalls(self) -> io::Result<Vec<Range<i64>>> {
+    fn collect_stalls(self) -> io::Result<Stalls> {
         drop(self.stop_sender);
         self.thread.join().expect("the probe does not panic")
     }
+}
+
+impl StallProbe {
+    pub fn start(cluster: &TestCluster, recorder: Arc<Recorder>) -> Self {
+        Self([
+            start_sync_sampler(recorder.clone()),
+            start_run_queue_sampler(cluster, recorder),
+        ])
+    }
+
+    /// Ends the probe, and returns the stalls in the recorder's time.
+    pub fn collect_stalls(self) -> io::Result<Stalls> {
+        let [sync_stalls, run_queue_stalls] = self.0.map(Sampler::collect_stalls);
+        Ok([sync_stalls?, run_queue_stalls?].concat())
+    }
+}
+
+fn start_sync_sampler(recorder: Arc<Recorder>) -> Sampler {
+    let file = tempfile::tempfile().expect("the clusters' file system is writable");
+    let mut last_us = recorder.get_time_us();
+    Sampler::start(PROBE_INTERVAL, move || {
+        file.write_all_at(&[0], 0)?;
+        file.sync_data()?;
+        let end_us = recorder.get_time_us();
+        let start_us = std::mem::replace(&mut last_us, end_us);
+        let is_stall = end_us - start_us >= MIN_STALL_US + PROBE_INTERVAL.as_micros() as i64;
+        Ok(is_stall.then_some(start_us..end_us))
+    })
+}
+
+fn start_run_queue_sampler(cluster: &TestCluster, recorder: Arc<Recorder>) -> Sampler {
+    let directory = cluster.get_directory().to_owned();
+    let mut last_us = recorder.get_time_us();
+    let mut waits_us = HashMap::<_, _>::from_iter(read_run_queue_waits(&directory));
+    Sampler::start(RUN_QUEUE_INTERVAL, move || {
+        let start_us = std::mem::replace(&mut last_us, recorder.get_time_us());
+        let increases_us = read_run_queue_waits(&directory)
+            .into_iter()
+            .map(|(thread_id, wait_us)| wait_us - waits_us.insert(thread_id, wait_us).unwrap_or(0));
+        // The kernel adds a wait at its end.
+        let wait_us = increases_us
+            .max()
+            .filter(|&wait_us| wait_us >= MIN_STALL_US);
+        Ok(wait_us.map(|wait_us| start_us - wait_us..recorder.get_time_us()))
+    })
+}
+
+/// Returns the ID of each request thread of the running gateways, and the microseconds for which
+/// it has been runnable without a core. A thread that blocks or computes adds nothing.
+fn read_run_queue_waits(directory: &Path) -> Vec<(i32, i64)> {
+    let read_wait = |task: Task| {
+        let name = task.stat().ok()?.comm;
+        REQUEST_THREAD_NAMES
+            .contains(&name.as_str())
+            .then_some(())?;
+        Some((task.tid, (task.schedstat().ok()?.run_delay / 1000) as i64))
+    };
+    // A restart changes a gateway's PID.
+    let description = ClusterDescription::load(directory);
+    let gateways = description
+        .iter()
+        .flat_map(|description| description.list_processes(Role::Gateway));
+    let tasks = gateways.filter_map(|gateway| Process::new(gateway.pid?).ok()?.tasks().ok());
+    tasks.flatten().flatten().filter_map(read_wait).collect()
 }
 
 /// Returns whether `error` is the refusal that I11 allows after a stall.

@@ -69,7 +69,7 @@ pub(crate) struct ClusterSettings {
 }
 
 impl ClusterDescription {
-    pub(crate) fn load(directory: &Path) -> Result<Self, DevClusterError> {
+    pub fn load(directory: &Path) -> Result<Self, DevClusterError> {
         let path = directory.join(DESCRIPTION_FILE_NAME);
         let description: Self = serde_json::from_str(&read_text_file(&path)?).map_err(|error| {
             let reason = error.to_string();

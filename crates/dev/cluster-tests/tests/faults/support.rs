@@ -90,7 +90,7 @@ pub struct Load {
 impl Load {
     pub fn start(cluster: &TestCluster) -> Self {
         let recorder = Arc::new(Recorder::new(cluster.s3.clone()));
-        let stall_probe = Some(StallProbe::start(recorder.clone()));
+        let stall_probe = Some(StallProbe::start(cluster, recorder.clone()));
         let workload = Workload::start(recorder.clone(), &WorkloadOptions::new(1));
         Self {
             recorder,

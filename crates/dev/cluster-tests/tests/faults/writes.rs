@@ -53,7 +53,7 @@ async fn slow_write_supersedes_one_that_was_acknowledged_before_its_last_byte() 
 /// refusal beside a measured stall of the machine.
 async fn send_overlapping_writes(cluster: &TestCluster, key: &str, content: Bytes) -> Result<bool> {
     cluster.wait_until_repaired().await?;
-    let stall_probe = StallProbe::start(Arc::new(Recorder::new(cluster.s3.clone())));
+    let stall_probe = StallProbe::start(cluster, Arc::new(Recorder::new(cluster.s3.clone())));
     // A stall that ends shortly before a connection opens counts for its requests.
     sleep(2 * FENCE_TOLERANCE).await;
     let projection_count = count_projections(cluster, &["op0-node0"])?;

@@ -60,7 +60,7 @@ impl Traffic {
     pub fn start(cluster: &TestCluster) -> Self {
         let (round_count, is_stopped) = (Arc::<AtomicU64>::default(), Arc::<AtomicBool>::default());
         let recorder = Arc::new(Recorder::new(cluster.s3.clone()));
-        let stall_probe = StallProbe::start(recorder.clone());
+        let stall_probe = StallProbe::start(cluster, recorder.clone());
         let mut tasks = JoinSet::new();
         for client_index in 0..CLIENT_COUNT {
             let mut client = TrafficClient {
