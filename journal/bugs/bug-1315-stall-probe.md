@@ -14,7 +14,8 @@ contended completion after 100 ms. How many take that long depends on the machin
 **Fix.** The probe also reads from the kernel how long each request thread of a gateway has waited for a core. A thread that blocks or
 computes adds nothing, so a slow gateway is not excused. Under that load these waits cover 0 to 65% of a test's time, typically a fifth.
 
-They explained few of 0.6.0's refusals, so its two tests now run alone. No limit or workload has changed.
+They explained few of 0.6.0's refusals, so the upgrades under load now run alone. That includes the one from 0.9.0, which failed
+in the same way at a load average near 500. No limit or workload has changed.
 
 **Not chosen.** A second probe thread of low priority waits in another core's queue. Without the limit for 0.6.0, a new catalog that
 delays old gateways would pass.
