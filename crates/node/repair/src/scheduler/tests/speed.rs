@@ -136,9 +136,8 @@ fn target_with_a_slow_disk_restarts_a_batch_for_a_slow_helper_but_not_for_its_qu
     assert!(count_restarts(10.0) > 0);
 }
 
-/// A few seeds keep the capped operator, also if its batches are judged by their own speed.
-#[test]
-fn target_with_a_slow_disk_usually_leaves_a_capped_operator_in_a_short_rebuild() {
+/// Returns how many of 30 short rebuilds onto a slow disk end in 10 s, beside a capped operator.
+fn count_fast_rebuilds() -> usize {
     let is_fast = |seed: &u64| {
         let mut model = build_model(*seed);
         model.scheduler.set_disk_slow(true);
@@ -146,8 +145,19 @@ fn target_with_a_slow_disk_usually_leaves_a_capped_operator_in_a_short_rebuild()
         model.add_segments(28, LARGE_SIZE, GROUP_COUNT);
         model.run_to_completion() < 10.0
     };
-    let fast_count = (0..30).filter(is_fast).count();
+    (0..30).filter(is_fast).count()
+}
+
+#[test]
+fn target_with_a_slow_disk_usually_leaves_a_capped_operator_in_a_short_rebuild() {
+    let fast_count = count_fast_rebuilds();
     assert!(fast_count >= 24, "fast_count={fast_count}");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn target_with_a_slow_disk_always_leaves_a_capped_operator_in_a_short_rebuild() {
+    assert_eq!(count_fast_rebuilds(), 30, "known issue: a slow rebuild");
 }
 
 #[test]
