@@ -12,8 +12,12 @@ const BYTES_PER_SECOND: f64 = 1e6;
 /// A late timer lowers the rate only beyond this delay.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(200);
 
-/// Limits the traffic from `target` to `BYTES_PER_SECOND` per connection.
-async fn forward_connection(mut client: TcpStream, target: SocketAddr) -> std::io::Result<()> {
+/// Limits the traffic from `target` to `bytes_per_second` per connection.
+async fn forward_connection(
+    mut client: TcpStream,
+    target: SocketAddr,
+    bytes_per_second: f64,
+) -> std::io::Result<()> {
     let mut server = TcpStream::connect(target).await?;
     let (mut client_reader, mut client_writer) = client.split();
     let (mut server_reader, mut server_writer) = server.split();
@@ -21,7 +25,7 @@ async fn forward_connection(mut client: TcpStream, target: SocketAddr) -> std::i
         let (mut buffer, mut send_at) = (vec![0; 16 << 10], Instant::now());
         while let size @ 1.. = server_reader.read(&mut buffer).await? {
             send_at = send_at.max(Instant::now() - MAX_BURST_DURATION)
-                + Duration::from_secs_f64(size as f64 / BYTES_PER_SECOND);
+                + Duration::from_secs_f64(size as f64 / bytes_per_second);
             sleep_until(send_at).await;
             client_writer.write_all(&buffer[..size]).await?;
         }
@@ -34,7 +38,7 @@ async fn forward_connection(mut client: TcpStream, target: SocketAddr) -> std::i
 }
 
 /// Restarts every node behind a proxy, and waits until the map has the proxies' addresses.
-async fn limit_node_links(fixture: &mut Fixture) {
+async fn limit_node_links(fixture: &mut Fixture, bytes_per_second: f64) {
     let (names, mut addresses) = (fixture.list_nodes(&[0, 1, 2, 3, 4, 5]), Vec::new());
     fixture.cluster.stop_processes(&names).unwrap();
     for name in &names {
@@ -43,7 +47,7 @@ async fn limit_node_links(fixture: &mut Fixture) {
         let (address, target) = (listener.local_addr().unwrap(), process.listen_address);
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
-                tokio::spawn(forward_connection(client, target));
+                tokio::spawn(forward_connection(client, target, bytes_per_second));
             }
         });
         let text = std::fs::read_to_string(&process.config_file).unwrap();
@@ -76,7 +80,32 @@ async fn reads_that_wait_for_their_turn_on_a_link_outlast_the_stall_timeout() {
     fixture.wait_until_intact("key").await;
     // Six links need over 10 s for these reads.
     fixture.gateway.client.stall_timeout = Duration::from_secs(5);
-    limit_node_links(&mut fixture).await;
+    limit_node_links(&mut fixture, BYTES_PER_SECOND).await;
     let reads = (0..READ_COUNT).map(|_| fixture.assert_content("key", &content));
     futures::future::join_all(reads).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_that_progresses_outlasts_the_stall_timeout() {
+    const OBJECT_SIZE: usize = 12 << 20;
+    let mut fixture = Fixture::start(1, |config| {
+        (config.stripe_data_size, config.segment_size) = (4 * STRIPE_SIZE, OBJECT_SIZE)
+    })
+    .await;
+    let content = generate_content(OBJECT_SIZE, 2);
+    fixture.put_object("key", &content).await.unwrap();
+    fixture.wait_until_intact("key").await;
+    // A projection of 3 MiB needs over 6 s.
+    fixture.gateway.client.stall_timeout = Duration::from_secs(5);
+    fixture.gateway.client.audit.interval = Duration::from_secs(8);
+    fixture.context.metrics = Default::default();
+    limit_node_links(&mut fixture, BYTES_PER_SECOND / 2.0).await;
+    wait_until("an audit", async || {
+        fixture.get_counter("audited_projections") > 0
+    })
+    .await;
+    let status = fixture.cluster.wait_for_redundancy(CONDITION_TIMEOUT).await;
+    for operator in status.unwrap().operators {
+        assert_eq!(operator.audit_failure_count, 0);
+    }
 }

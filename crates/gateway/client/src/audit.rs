@@ -10,7 +10,7 @@ use coravel_protocol::query::{GetVerdicts, SampleSegments, Verdict};
 use coravel_protocol::status::{FaultReport, Finding};
 use coravel_rpc::CatalogError;
 use coravel_transport::StreamOptions;
-use coravel_types::{ProjectionVerifier, SegmentDescriptor};
+use coravel_types::{ProjectionVerifier, SegmentDescriptor, WorkClass};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +22,7 @@ pub(crate) const DECODE_FAILURE_QUEUE_SIZE: usize = 4096;
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Rechecks that leave their fault open, after which a round ends.
 const MAX_RECHECKS_PER_INTERVAL: usize = 16;
-/// Rechecks without a usable answer after which a projection is reported as unreadable.
+/// Consecutive rechecks without a block or a verdict after which a projection is reported as unreadable.
 const MAX_UNANSWERED_COUNT: u32 = 2;
 const MAX_OPEN_FAULT_COUNT: usize = 4096;
 
@@ -40,11 +40,26 @@ pub(crate) struct DecodeFailure {
     pub descriptor: SegmentDescriptor,
 }
 
-/// A projection that failed an audit or did not answer it.
-#[derive(Clone, Copy)]
-struct OpenFault {
+/// The part of a projection that an audit has received.
+struct AuditTransfer {
     target: SlotNode,
     descriptor: SegmentDescriptor,
+    verifier: Box<ProjectionVerifier>,
+    next_stripe_index: usize,
+}
+
+/// The result of one attempt to complete an `AuditTransfer`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outcome {
+    Finished(Finding),
+    /// Some blocks have arrived.
+    Progressed,
+    Unanswered,
+}
+
+/// A projection whose audit has failed or has not finished.
+struct OpenFault {
+    transfer: AuditTransfer,
     unanswered_count: u32,
 }
 
@@ -133,13 +148,14 @@ impl Auditor {
             sources,
             descriptor,
         } = failure;
-        let audits = sources
-            .iter()
-            .map(|&source| self.audit_projection(source, descriptor));
-        let findings = futures::future::join_all(audits).await;
-        for (source, finding) in sources.into_iter().zip(findings) {
-            if let Some(finding @ Finding::DigestMismatch) = finding {
-                self.report_fault(source, descriptor, finding).await?;
+        for (transfer, outcome) in self.audit_projections(sources, descriptor).await {
+            match outcome {
+                Outcome::Finished(finding @ Finding::DigestMismatch) => {
+                    self.report_fault(transfer.target, descriptor, finding)
+                        .await?;
+                }
+                Outcome::Progressed => self.add_open_fault(transfer),
+                _ => {}
             }
         }
         Ok(())
@@ -169,18 +185,19 @@ impl Auditor {
         for ((node, segment), verdict) in findings.into_iter().zip(verdicts) {
             let owner = list_owners(&map, segment.group).find(|owner| owner.node == node);
             if let (Some(owner), Verdict::Live(live)) = (owner, verdict) {
-                self.add_open_fault(owner, live.descriptor);
+                self.add_open_fault(AuditTransfer::new(owner, live.descriptor));
             }
         }
         Ok(())
     }
 
-    fn add_open_fault(&mut self, target: SlotNode, descriptor: SegmentDescriptor) {
-        let is_same = |fault: &OpenFault| (fault.target, fault.descriptor) == (target, descriptor);
+    fn add_open_fault(&mut self, transfer: AuditTransfer) {
+        let is_same = |OpenFault { transfer: open, .. }: &OpenFault| {
+            (open.target, open.descriptor) == (transfer.target, transfer.descriptor)
+        };
         if self.open_faults.len() < MAX_OPEN_FAULT_COUNT && !self.open_faults.iter().any(is_same) {
             self.open_faults.push_back(OpenFault {
-                target,
-                descriptor,
+                transfer,
                 unanswered_count: 0,
             });
         }
@@ -204,22 +221,23 @@ impl Auditor {
         });
         for descriptor in sample.await?.into_iter().map(|segment| segment.descriptor) {
             let owners: Vec<_> = list_owners(&view.get_map(), descriptor.id.group).collect();
-            let audits = owners
-                .iter()
-                .map(|&owner| self.audit_projection(owner, descriptor));
-            let findings = futures::future::join_all(audits).await;
-            for (owner, mut finding) in owners.into_iter().zip(findings) {
-                if finding == Some(Finding::Absent) {
+            for (mut transfer, mut outcome) in self.audit_projections(owners, descriptor).await {
+                let owner = transfer.target;
+                if outcome == Outcome::Finished(Finding::Absent) {
                     if !self.is_settled_owner(owner, descriptor) {
                         continue;
                     }
                     // The node may have restored the projection while the other audits ran.
-                    finding = self.audit_projection(owner, descriptor).await;
+                    let audit = self.audit_projection(&mut transfer, WorkClass::Maintenance);
+                    outcome = audit.await;
                 }
-                match finding {
-                    None if !self.is_down(owner) => self.add_open_fault(owner, descriptor),
-                    None | Some(Finding::Verified) => {}
-                    Some(finding) => self.report_fault(owner, descriptor, finding).await?,
+                match outcome {
+                    Outcome::Finished(Finding::Verified) => {}
+                    Outcome::Finished(finding) => {
+                        self.report_fault(owner, descriptor, finding).await?;
+                    }
+                    _ if self.is_down(owner) => {}
+                    _ => self.add_open_fault(transfer),
                 }
             }
         }
@@ -228,7 +246,6 @@ impl Auditor {
 
     /// Runs one step of `recheck_round`, which is `None` after its last step or an error.
     async fn recheck_faults(&mut self) -> Result<(), CatalogError> {
-        let view = self.monitor.get_view().clone();
         let mut round = self.recheck_round.take().unwrap_or(RecheckRound {
             remaining_count: self.open_faults.len(),
             failed_count: 0,
@@ -238,50 +255,60 @@ impl Auditor {
             .min(MAX_RECHECKS_PER_INTERVAL - round.failed_count)
         {
             round.remaining_count -= 1;
-            let OpenFault {
-                target,
-                descriptor,
-                unanswered_count,
-            } = self.open_faults[0];
-            let (segment, catalog) = (descriptor.id, view.get_catalog());
-            let verdicts = catalog
-                .run_query(GetVerdicts {
-                    segments: vec![segment],
-                })
-                .await?;
-            let is_needed = matches!(verdicts[..], [Verdict::Live(_)])
-                && view.get_map().get_owner(segment.group, target.slot) == Some(target.node);
-            if is_needed && !self.is_down(target) {
-                let mut finding = self.audit_projection(target, descriptor).await;
-                if finding.is_none() {
-                    let count = MAX_UNANSWERED_COUNT.min(unanswered_count + 1);
-                    self.open_faults[0].unanswered_count = count;
-                    finding = (count == MAX_UNANSWERED_COUNT).then_some(Finding::Unreadable);
-                }
-                // A fault is reported again, because it counts only under the node's watermark.
-                if let Some(finding) = finding {
-                    let node = target.node;
-                    catalog
-                        .report_fault(FaultReport {
-                            node,
-                            segment,
-                            finding,
-                        })
-                        .await?;
-                }
-                if finding != Some(Finding::Verified) {
-                    self.request_check(target, descriptor).await;
-                    self.open_faults.rotate_left(1);
-                    round.failed_count += 1;
-                    continue;
-                }
+            let Some(mut fault) = self.open_faults.pop_front() else {
+                break;
+            };
+            let result = self.recheck_fault(&mut fault).await;
+            if !matches!(result, Ok(true)) {
+                self.open_faults.push_back(fault);
+                round.failed_count += 1;
             }
-            self.open_faults.pop_front();
+            result?;
         }
         if round.remaining_count > 0 && round.failed_count < MAX_RECHECKS_PER_INTERVAL {
             self.recheck_round = Some(round);
         }
         Ok(())
+    }
+
+    /// Returns whether `fault` needs no further check.
+    async fn recheck_fault(&self, fault: &mut OpenFault) -> Result<bool, CatalogError> {
+        let view = self.monitor.get_view();
+        let (target, descriptor) = (fault.transfer.target, fault.transfer.descriptor);
+        let (node, segment, catalog) = (target.node, descriptor.id, view.get_catalog());
+        let segments = vec![segment];
+        let verdicts = catalog.run_query(GetVerdicts { segments }).await?;
+        let is_needed = matches!(verdicts[..], [Verdict::Live(_)])
+            && view.get_map().get_owner(segment.group, target.slot) == Some(node);
+        if !is_needed || self.is_down(target) {
+            return Ok(true);
+        }
+        // Reads can starve a lesser class, so only an unanswered read is reported.
+        let class = match fault.unanswered_count {
+            0 => WorkClass::Maintenance,
+            _ => WorkClass::Read,
+        };
+        let outcome = self.audit_projection(&mut fault.transfer, class).await;
+        fault.unanswered_count = match outcome {
+            Outcome::Unanswered => MAX_UNANSWERED_COUNT.min(fault.unanswered_count + 1),
+            _ => 0,
+        };
+        let finding = match outcome {
+            Outcome::Finished(finding) => finding,
+            _ if fault.unanswered_count == MAX_UNANSWERED_COUNT => Finding::Unreadable,
+            _ => return Ok(false),
+        };
+        // A fault is reported again, because it counts only under the node's watermark.
+        let report = FaultReport {
+            node,
+            segment,
+            finding,
+        };
+        catalog.report_fault(report).await?;
+        if finding != Finding::Verified {
+            self.request_check(target, descriptor).await;
+        }
+        Ok(finding == Finding::Verified)
     }
 
     /// The catalog is told first, because the node lowers its watermark when it checks.
@@ -294,7 +321,7 @@ impl Auditor {
         let (node, segment) = (target.node, descriptor.id);
         tracing::warn!(%node, %segment, ?finding, "a stored projection failed verification");
         self.metrics.audit_failures.inc();
-        self.add_open_fault(target, descriptor);
+        self.add_open_fault(AuditTransfer::new(target, descriptor));
         let catalog = self.monitor.get_view().get_catalog();
         let result = catalog
             .report_fault(FaultReport {
@@ -320,44 +347,78 @@ impl Auditor {
         }
     }
 
-    /// Returns `None` if the node gave no usable answer.
-    async fn audit_projection(
-        &self,
-        target: SlotNode,
-        descriptor: SegmentDescriptor,
-    ) -> Option<Finding> {
-        let verification = verify_digest(&self.monitor, target, descriptor);
+    /// Continues `transfer` for at most `stall_timeout`, so that a slow node does not delay the
+    /// audits of the others.
+    async fn audit_projection(&self, transfer: &mut AuditTransfer, class: WorkClass) -> Outcome {
+        let first_stripe_index = transfer.next_stripe_index;
+        let verification = transfer.verify_digest(&self.monitor, class);
         let finding = match limit_transfer(self.config.stall_timeout, verification).await {
-            Ok(()) => Finding::Verified,
-            Err(error) if error.is_unreachable() => return None,
+            Ok(()) => Some(Finding::Verified),
+            Err(error) if error.is_unreachable() => None,
             Err(error) => match error.get_failure() {
-                Some(NodeFailure::NotFound) => Finding::Absent,
-                Some(NodeFailure::Corrupt) | None => Finding::DigestMismatch,
-                Some(_) => return None,
+                Some(NodeFailure::NotFound) => Some(Finding::Absent),
+                Some(NodeFailure::Corrupt) | None => Some(Finding::DigestMismatch),
+                Some(_) => None,
             },
         };
-        self.metrics.audited_projections.inc();
-        Some(finding)
+        match finding {
+            Some(finding) => {
+                self.metrics.audited_projections.inc();
+                *transfer = AuditTransfer::new(transfer.target, transfer.descriptor);
+                Outcome::Finished(finding)
+            }
+            None if transfer.next_stripe_index > first_stripe_index => Outcome::Progressed,
+            None => Outcome::Unanswered,
+        }
+    }
+
+    /// Starts the audits of the projections of `descriptor` on all `targets` at once.
+    async fn audit_projections(
+        &self,
+        targets: impl IntoIterator<Item = SlotNode>,
+        descriptor: SegmentDescriptor,
+    ) -> Vec<(AuditTransfer, Outcome)> {
+        let audits = targets.into_iter().map(async |target| {
+            let mut transfer = AuditTransfer::new(target, descriptor);
+            let audit = self.audit_projection(&mut transfer, WorkClass::Maintenance);
+            let outcome = audit.await;
+            (transfer, outcome)
+        });
+        futures::future::join_all(audits).await
     }
 }
 
-/// Reads the whole projection and compares it with the digest under the catalog's digest root.
-async fn verify_digest(
-    monitor: &NodeMonitor,
-    target: SlotNode,
-    descriptor: SegmentDescriptor,
-) -> Result<(), TransferError> {
-    let options = StreamOptions {
-        class: coravel_types::WorkClass::Maintenance,
-        ..monitor.get_options()
-    };
-    let stripes = 0..descriptor.geometry.get_stripe_count();
-    let mut projection =
-        ProjectionStream::open(monitor, target, descriptor, vec![stripes], options).await?;
-    let mut verifier = ProjectionVerifier::new(descriptor.to_header(target.slot));
-    while let Some((_, block)) = projection.receive_block().await? {
-        verifier.add_block(&block);
+impl AuditTransfer {
+    fn new(target: SlotNode, descriptor: SegmentDescriptor) -> Self {
+        Self {
+            target,
+            descriptor,
+            verifier: Box::new(ProjectionVerifier::new(descriptor.to_header(target.slot))),
+            next_stripe_index: 0,
+        }
     }
-    let is_equal = verifier.matches_descriptor(&descriptor, &projection.get_digests());
-    is_equal.then_some(()).ok_or(TransferError::WrongDigests)
+
+    /// Reads the remaining blocks, and compares the projection with the digest under the catalog's
+    /// digest root. A cancellation keeps the blocks that have arrived.
+    async fn verify_digest(
+        &mut self,
+        monitor: &NodeMonitor,
+        class: WorkClass,
+    ) -> Result<(), TransferError> {
+        let (target, descriptor) = (self.target, self.descriptor);
+        let options = StreamOptions {
+            class,
+            ..monitor.get_options()
+        };
+        let stripes = self.next_stripe_index..descriptor.geometry.get_stripe_count();
+        let mut projection =
+            ProjectionStream::open(monitor, target, descriptor, vec![stripes], options).await?;
+        while let Some((_, block)) = projection.receive_block().await? {
+            self.verifier.add_block(&block);
+            self.next_stripe_index += 1;
+        }
+        let digests = projection.get_digests();
+        let is_equal = self.verifier.matches_descriptor(&descriptor, &digests);
+        is_equal.then_some(()).ok_or(TransferError::WrongDigests)
+    }
 }
