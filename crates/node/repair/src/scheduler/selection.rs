@@ -145,16 +145,17 @@ impl<'a> GroupSources<'a> {
     }
 
     /// Returns the index through which the acknowledgements of `slot` show nothing, because its only
-    /// source is refilling.
+    /// source is refilling. Those before the assignment's epoch were another node's.
     fn get_refill_index(&self, slot: Slot) -> Option<CommitIndex> {
-        let owner = self.cluster.map.get_owner(self.group, slot)?;
+        let assignment = self.cluster.map.get_assignment(self.group, slot)?;
+        let owner = assignment.owner;
         let index = self.cluster.hints.refilling_nodes.get(&owner)?;
         let mut others = self
             .list_live_candidates()
             .filter(|candidate| candidate.node != owner);
         others
             .all(|candidate| candidate.slot != slot)
-            .then_some(*index)
+            .then_some(assignment.epoch.max(*index))
     }
 
     /// Returns whether the group's old segments may have only four reachable projections.

@@ -192,14 +192,37 @@ fn groups_with_unrecoverable_segments_are_reported_when_a_helper_returns() {
 
 #[test]
 fn segments_that_a_refilling_helper_lacks_are_urgent() {
+    let index = coravel_types::CommitIndex(u64::MAX);
+    assert_refill_is_urgent(|node, _, hints| hints.refilling_nodes.extend([(node, index)]));
+}
+
+#[test]
+fn segments_that_precede_the_assignment_of_a_standby_are_urgent() {
+    use coravel_types::CommitIndex;
+    assert_refill_is_urgent(|node, map, hints| {
+        hints.refilling_nodes.insert(node, CommitIndex(0));
+        let assignments = map.groups.iter_mut().flatten();
+        for assignment in assignments.filter(|assignment| assignment.owner == node) {
+            assignment.epoch = CommitIndex(u64::MAX);
+        }
+    });
+}
+
+/// `start_refill` makes the node lack every segment.
+fn assert_refill_is_urgent(
+    start_refill: impl FnOnce(
+        coravel_types::NodeId,
+        &mut coravel_types::ClusterMap,
+        &mut coravel_protocol::status::ClusterHints,
+    ),
+) {
     let config = RepairConfig {
         max_bytes_per_second: 1,
         ..RepairConfig::default()
     };
     let mut model = Model::new(config, 0);
     let refilling_node = get_node(0, 0);
-    let index = coravel_types::CommitIndex(u64::MAX);
-    model.edit_cluster(|_, hints| hints.refilling_nodes.extend([(refilling_node, index)]));
+    model.edit_cluster(|map, hints| start_refill(refilling_node, map, hints));
     let mut urgent = model.add_segments(100, LARGE_SIZE, GROUP_COUNT);
     urgent.retain(|&segment| model.get_helper(segment, 0) == refilling_node);
     model.run_for(15.0);
