@@ -8,7 +8,7 @@ mod monitor;
 mod placement;
 mod planner;
 
-pub use monitor::{Monitor, MonitorConfig, ReportStreamId};
+pub use monitor::{MissingLease, Monitor, MonitorConfig, ReportStreamId};
 pub use planner::{
     ClusterHealth, PlanOutcome, RegistrationPlan, is_planned_command, plan_adoption, plan_command,
     plan_host_replacement, plan_maintenance, plan_registrations,

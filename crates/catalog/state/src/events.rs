@@ -9,7 +9,7 @@ use crate::tables::{EVENTS, META, Table, Tables, WriteTables};
 use crate::view::View;
 use coravel_protocol::command::{AdminCommand, Command};
 use coravel_protocol::erasure::ErasureCommand;
-use coravel_protocol::events::{Action, Event, EventKind, EventPage, Loss};
+use coravel_protocol::events::{Action, Event, EventKind, EventPage, Loss, LossTimers};
 use coravel_protocol::query::ListEvents;
 use coravel_protocol::scope::StatusScope;
 use coravel_types::{ClusterMap, CommitIndex, Identity};
@@ -17,6 +17,7 @@ use minicbor::{Decode, Encode};
 use std::collections::BTreeMap;
 
 const EVENT_LOG_ROW: (Table<EventLogState>, u8) = (META.with_value_type(), 20);
+const LOSS_TIMERS_ROW: (Table<LossTimers>, u8) = (META.with_value_type(), 23);
 /// Changing it needs a feature level.
 const MAX_EVENTS_PER_PARTITION: u64 = 4096;
 const MAX_PAGE_ROW_COUNT: usize = 1024;
@@ -84,6 +85,11 @@ impl WriteTables {
         }
         self.insert(EVENT_LOG_ROW.0, &Key::from_integer(EVENT_LOG_ROW.1), &state)
     }
+
+    pub fn set_loss_timers(&mut self, timers: &LossTimers) -> StateResult<()> {
+        let key = Key::from_integer(LOSS_TIMERS_ROW.1);
+        self.insert(LOSS_TIMERS_ROW.0, &key, timers)
+    }
 }
 
 impl Tables {
@@ -99,6 +105,14 @@ impl Tables {
 }
 
 impl View {
+    pub fn read_loss_timers(&self) -> StateResult<LossTimers> {
+        let key = Key::from_integer(LOSS_TIMERS_ROW.1);
+        Ok(self
+            .tables
+            .get(LOSS_TIMERS_ROW.0, &key)?
+            .unwrap_or_default())
+    }
+
     pub fn list_events(&self, caller: Identity, query: &ListEvents) -> StateResult<EventPage> {
         let (scope, mut page) = (StatusScope::from_identity(caller), EventPage::default());
         if scope == StatusScope::Trust {
@@ -126,7 +140,7 @@ impl View {
 /// Returns what to log if `command` succeeds on `map`.
 pub fn describe_action(map: &ClusterMap, caller: Identity, command: &Command) -> Option<Action> {
     match (command, caller) {
-        (Command::Administer(command), _) => describe_admin_action(command),
+        (Command::Administer(command), _) => describe_admin_action(map, command),
         (Command::RegisterNode(registration), Identity::Node(node)) => match map.nodes.get(&node) {
             None => Some(Action::AddNode { node }),
             Some(record) => (record.registration.disk_incarnation != registration.disk_incarnation)
@@ -153,7 +167,7 @@ pub fn describe_action(map: &ClusterMap, caller: Identity, command: &Command) ->
     }
 }
 
-fn describe_admin_action(command: &AdminCommand) -> Option<Action> {
+fn describe_admin_action(map: &ClusterMap, command: &AdminCommand) -> Option<Action> {
     Some(match *command {
         AdminCommand::EnrolOperator {
             operator,
@@ -169,7 +183,10 @@ fn describe_admin_action(command: &AdminCommand) -> Option<Action> {
             new: grant.operator,
         },
         AdminCommand::DrainNode { node } => Action::DrainNode { node },
-        AdminCommand::DrainHost { ref host } => Action::DrainHost { host: host.clone() },
+        AdminCommand::DrainHost { ref host } => Action::DrainHost {
+            host: host.clone(),
+            operators: StatusScope::Trust.list_host_operators(map, host),
+        },
         AdminCommand::MarkNodeIn { node } => Action::MarkNodeIn { node },
         AdminCommand::ApproveCapacity {
             node,

@@ -5,7 +5,7 @@ use crate::format1::Format1Command;
 use crate::limits::Limits;
 use crate::maintenance::MaintenanceTurns;
 use coravel_protocol::command::Command;
-use coravel_protocol::events::Event;
+use coravel_protocol::events::{Event, LossTimers};
 use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::lock_digests::LockDigests;
 use coravel_types::{
@@ -207,6 +207,9 @@ pub enum InternalCommand {
         #[n(1)]
         branch: BranchId,
     },
+    /// From `LOSS_TIMER_LEVEL`. Replaces the timers from which the next leader starts.
+    #[n(480)]
+    SetLossTimers(#[n(0)] LossTimers),
 }
 
 /// Apply gives the new version, and each changed assignment and slot holder, the command's index.

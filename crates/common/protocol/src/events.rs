@@ -7,9 +7,13 @@ use coravel_types::{
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// The level from which the catalog logs events.
 pub const EVENT_LOG_LEVEL: FeatureLevel = FeatureLevel::VERSIONS_AND_NODE_MAPS;
+/// The level from which the catalog stores `LossTimers`.
+pub const LOSS_TIMER_LEVEL: FeatureLevel = FeatureLevel::GUARDED_ERASURE;
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Event {
@@ -53,9 +57,14 @@ pub enum Action {
     #[n(5)] DrainNode { #[n(0)] node: NodeId },
     #[n(6)] MarkNodeIn { #[n(0)] node: NodeId },
     #[n(7)] ApproveCapacity { #[n(0)] node: NodeId, #[n(1)] capacity_bytes: u64 },
-    #[n(8)] DrainHost { #[n(0)] host: String },
+    /// `operators` is from `StatusScope::list_host_operators`.
+    #[n(8)] DrainHost { #[n(0)] host: String, #[n(1)] #[serde(skip)] operators: Option<BTreeSet<OperatorId>> },
     /// A duration of 0 ends the maintenance.
-    #[n(9)] SetMaintenance { #[n(0)] host: String, #[n(1)] duration_seconds: u32 },
+    #[n(9)] SetMaintenance {
+        #[n(0)] host: String,
+        #[n(1)] duration_seconds: u32,
+        #[n(2)] #[serde(skip)] operators: Option<BTreeSet<OperatorId>>,
+    },
     #[n(10)] Revoke { #[n(0)] revocation: Revocation },
     #[n(11)] FinalizeUpgrade { #[n(0)] feature_level: FeatureLevel },
     #[n(12)] ReplaceCatalogHost { #[n(0)] old: CatalogHostId, #[n(1)] new: CatalogHostId },
@@ -113,6 +122,19 @@ pub struct LossStatus {
     #[n(1)]
     pub elapsed_seconds: u64,
 }
+
+/// How long a loss has lasted while the catalog had a leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct LossTimer {
+    #[n(0)]
+    pub elapsed: Duration,
+    /// The part of `elapsed` in which the catalog had no lease.
+    #[n(1)]
+    pub without_lease: Duration,
+}
+
+/// Has a `Loss::Node` for every node that is down, from which the operators' losses follow.
+pub type LossTimers = BTreeMap<Loss, LossTimer>;
 
 /// Events in no particular order. A page can be empty without being the last.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]

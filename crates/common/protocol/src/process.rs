@@ -66,6 +66,29 @@ impl ProcessSummary {
     /// Ignores a process outside `scope`, so that no party's problems displace another's. The catalog's
     /// come first and the nodes' last, because the list is cut.
     pub fn add_problem(&mut self, identity: Identity, description: String) {
+        self.insert_problem(identity, description, |problems, problem| {
+            problems.partition_point(|listed| listed.get_rank() <= problem.get_rank())
+        });
+    }
+
+    /// Lists a problem about lost commits directly after the catalog's own, or last if its
+    /// `description` is already listed. Only the catalog's problems may be added afterwards.
+    pub fn add_lost_commit_problem(&mut self, identity: Identity, description: String) {
+        self.insert_problem(identity, description, |problems, problem| {
+            let is_repeated = |listed: &ProcessProblem| listed.description == problem.description;
+            match problems.iter().any(is_repeated) {
+                true => problems.len(),
+                false => problems.partition_point(|listed| listed.get_rank() == 0),
+            }
+        });
+    }
+
+    fn insert_problem(
+        &mut self,
+        identity: Identity,
+        description: String,
+        select_index: impl FnOnce(&[ProcessProblem], &ProcessProblem) -> usize,
+    ) {
         if !self.scope.includes_process(identity) {
             return;
         }
@@ -74,10 +97,9 @@ impl ProcessSummary {
             process: identity.to_string(),
             description,
         };
-        let problems = &mut self.problems;
-        let index = problems.partition_point(|listed| listed.get_rank() <= problem.get_rank());
-        problems.insert(index, problem);
-        problems.truncate(MAX_LISTED_PROBLEM_COUNT);
+        let index = select_index(&self.problems, &problem);
+        self.problems.insert(index, problem);
+        self.problems.truncate(MAX_LISTED_PROBLEM_COUNT);
     }
 }
 
@@ -127,4 +149,20 @@ fn problems_of_many_nodes_hide_no_other() {
         (names.len(), summary.problem_count),
         (MAX_LISTED_PROBLEM_COUNT, 102)
     );
+}
+
+#[test]
+fn problems_of_many_gateways_hide_no_lost_commit() {
+    use coravel_types::{CatalogHostId, GatewayId, HospitalId};
+    let hospital = HospitalId(1);
+    let gateways = || (0..100).map(|index| Identity::Gateway(GatewayId { hospital, index }));
+    let mut summary = ProcessSummary::default();
+    gateways().for_each(|gateway| summary.add_problem(gateway, "no issuer".into()));
+    for description in ["lost writes", "lost locks"] {
+        gateways().for_each(|id| summary.add_lost_commit_problem(id, description.into()));
+    }
+    summary.add_problem(Identity::Catalog(CatalogHostId(2)), "no lease".into());
+    let descriptions = Vec::from_iter(summary.problems.iter().map(|problem| &problem.description));
+    let expected = ["no lease", "lost locks", "lost writes", "no issuer"];
+    assert_eq!(descriptions[..4], expected);
 }

@@ -2,9 +2,10 @@
 
 use crate::events::{Action, Event, EventKind, Loss};
 use crate::status::{ClusterStatus, OperatorStatus};
-use coravel_types::{HospitalId, Identity, OperatorId, Revocation};
+use coravel_types::{ClusterMap, FeatureLevel, HospitalId, Identity, OperatorId, Revocation};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// The party of a caller's certificate.
 #[derive(
@@ -37,6 +38,18 @@ impl StatusScope {
         self == Self::Trust || owner == Self::Trust || owner == self
     }
 
+    /// Returns the operators whose nodes an action of this party on `host` changes. `None` below the
+    /// feature level whose events store them.
+    pub fn list_host_operators(self, map: &ClusterMap, host: &str) -> Option<BTreeSet<OperatorId>> {
+        let operators = map.nodes.iter().filter_map(|(&id, node)| {
+            let identity = Identity::Node(id);
+            let is_changed = self.includes_process(identity) && !map.is_revoked(identity);
+            (is_changed && node.registration.host == host).then_some(id.operator)
+        });
+        let level = map.membership.feature_level;
+        (level >= FeatureLevel::GUARDED_ERASURE).then(|| operators.collect())
+    }
+
     fn includes_loss(self, loss: Loss) -> bool {
         match loss {
             Loss::Node { node } | Loss::Disk { node } => {
@@ -60,8 +73,11 @@ impl StatusScope {
             | Action::DrainNode { node }
             | Action::MarkNodeIn { node }
             | Action::ApproveCapacity { node, .. } => self.includes_process(Identity::Node(node)),
-            Action::DrainHost { .. } | Action::SetMaintenance { .. } => {
+            Action::DrainHost { ref operators, .. }
+            | Action::SetMaintenance { ref operators, .. } => {
+                let mut operators = operators.iter().flatten();
                 Self::from_identity(event.actor) == self
+                    || operators.any(|&operator| self == Self::Operator(operator))
             }
             Action::SetQuota { hospital, .. }
             | Action::StartErasure { hospital, .. }

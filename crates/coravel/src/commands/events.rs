@@ -132,14 +132,16 @@ fn describe_action(names: &PartyNames, action: &Action) -> String {
             let capacity = format_bytes(capacity_bytes);
             format!("approved {capacity} for node {}", format_node(node))
         }
-        Action::DrainHost { ref host } => format!("drained host {host:?}"),
+        Action::DrainHost { ref host, .. } => format!("drained host {host:?}"),
         Action::SetMaintenance {
             ref host,
             duration_seconds: 0,
+            ..
         } => format!("ended the maintenance of host {host:?}"),
         Action::SetMaintenance {
             ref host,
             duration_seconds,
+            ..
         } => {
             let duration = format_seconds(duration_seconds.into());
             format!("started a maintenance of {duration} on host {host:?}")

@@ -7,7 +7,7 @@ use coravel_catalog_state::{StateResult, View};
 use coravel_protocol::gaps::{CopyState, IndexPosition};
 use coravel_protocol::query::{IndexCursor, LiveSegment};
 use coravel_types::{
-    Assignment, CommitIndex, GroupId, ROW_COUNT, SLOT_COUNT, Slot, SlotSet, WRITE_QUORUM,
+    Assignment, CommitIndex, GroupId, NodeId, ROW_COUNT, SLOT_COUNT, Slot, SlotSet, WRITE_QUORUM,
 };
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -183,7 +183,7 @@ pub(super) fn scan_intervals(
     Ok(page)
 }
 
-/// An owner or a previous owner whose disk works.
+/// An owner or a previous owner whose disk may work.
 #[derive(Clone, Debug)]
 struct Source {
     slot: Slot,
@@ -397,19 +397,20 @@ impl Monitor {
 
     pub(super) fn build_group_coverage(&self, view: &View, group: GroupId) -> GroupCoverage {
         let (map, mut sources) = (&view.state.map, Vec::new());
-        let find_working_node = |id| self.nodes.get(id).filter(|node| node.has_working_disk());
+        // A source without a report holds each segment as `Holding::Unknown`.
+        let may_have_projections = |node: &&NodeObservation| {
+            node.has_working_disk() || node.is_awaiting_lease || self.may_have_outdated_map()
+        };
+        let find_source = |id: &NodeId| self.nodes.get(id).filter(may_have_projections);
         for slot in Slot::ALL {
             let Some(assignment) = map.get_assignment(group, slot) else {
                 continue;
             };
-            let owner = self
-                .nodes
-                .get(&assignment.owner)
-                .filter(|node| node.has_working_disk());
+            let owner = find_source(&assignment.owner);
             sources.extend(owner.map(|node| build_owner(node, group, slot, assignment)));
             let previous_owners = map.get_previous_owners(group, slot);
             let others = previous_owners.iter().filter(|&&id| id != assignment.owner);
-            for node in others.filter_map(find_working_node) {
+            for node in others.filter_map(find_source) {
                 let record = node.find_record(group).unwrap_or_default();
                 // The map does not say which of several previous owners acknowledged a segment.
                 let is_trusted =
@@ -451,7 +452,7 @@ fn build_owner(
     // A node that is behind may have lost what it acknowledged before it last started.
     let trusted_after = owned
         .and_then(|owned| owned.listed_through)
-        .or(node.reporting_since);
+        .or(node.reporting_since.filter(|_| node.has_working_disk()));
     Source {
         slot,
         is_owner: true,

@@ -12,14 +12,14 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 /// A shorter outage, such as a restart, is in the status and not in the event log.
-const MIN_LOGGED_OUTAGE: Duration = Duration::from_secs(60);
+pub(super) const MIN_LOGGED_OUTAGE: Duration = Duration::from_secs(60);
 const MAX_EVENTS_PER_POLL: usize = 256;
 
 /// For each loss, how long it has lasted.
 type LossAges = BTreeMap<Loss, Duration>;
 
 impl Monitor {
-    /// Returns the events that bring the stored losses up to date.
+    /// Returns the commands that bring the stored losses and their timers up to date.
     pub fn poll_dated_commands(
         &mut self,
         machine: &StateMachine,
@@ -33,6 +33,8 @@ impl Monitor {
         }
         self.load_maintenance(&view)?;
         let open_losses = view.list_open_losses()?;
+        let is_new_leader =
+            now.saturating_duration_since(self.started_at) < self.config.report_timeout;
         let ends = open_losses
             .keys()
             .filter(|&&loss| self.has_loss_ended(loss, &view))
@@ -49,7 +51,7 @@ impl Monitor {
                     {
                         true
                     }
-                    _ => age >= MIN_LOGGED_OUTAGE,
+                    _ => age >= MIN_LOGGED_OUTAGE && !is_new_leader,
                 };
                 is_due.then_some((EventKind::LossStarted(loss), age))
             });
@@ -61,23 +63,39 @@ impl Monitor {
         });
         let events = Vec::from_iter(events.take(MAX_EVENTS_PER_POLL));
         let command = (!events.is_empty()).then_some(InternalCommand::RecordEvents(events));
-        Ok(Vec::from_iter(command))
+        let update = self.build_timers_update(&view, now)?;
+        Ok(command.into_iter().chain(update).collect())
     }
 
     /// Records the losses that only the computation of a status reveals.
     pub(super) fn record_status_losses(
         &mut self,
+        view: &View,
         catalog: &CatalogStatus,
         has_unreadable_segments: bool,
         now: Instant,
-    ) {
+    ) -> StateResult<()> {
         let down_hosts = catalog.replicas.iter().filter(|replica| !replica.is_up);
         let losses = down_hosts
             .map(|replica| Loss::CatalogHost { host: replica.host })
             .chain(has_unreadable_segments.then_some(Loss::UnreadableSegments));
-        let earlier = self.status_losses.take().unwrap_or_default();
-        let date_loss = |loss| (loss, earlier.get(&loss).copied().unwrap_or(now));
-        self.status_losses = Some(losses.map(date_loss).collect());
+        let earlier = match self.status_losses.take() {
+            Some(earlier) => earlier,
+            None => (view.read_loss_timers()?.into_iter())
+                .map(|(loss, timer)| (loss, (self.started_at, timer.elapsed)))
+                .collect(),
+        };
+        let get_start = |loss| earlier.get(&loss).copied().unwrap_or((now, Duration::ZERO));
+        self.status_losses = Some(losses.map(|loss| (loss, get_start(loss))).collect());
+        Ok(())
+    }
+
+    /// Returns `None` before this term's first status.
+    pub(super) fn list_status_loss_ages(&self, now: Instant) -> Option<LossAges> {
+        let losses = self.status_losses.as_ref()?.iter();
+        let ages = losses
+            .map(|(&loss, &(seen_at, age))| (loss, age + now.saturating_duration_since(seen_at)));
+        Some(ages.collect())
     }
 
     /// A stored start takes precedence, because this leader's observations begin with its term.
@@ -124,16 +142,14 @@ impl Monitor {
                 .list_operator_nodes(holder)
                 .filter(|(_, node)| is_source(node))
             {
-                if !node.is_up() && !node.is_in_maintenance() {
-                    ages.insert(Loss::Node { node: id }, node.get_silence(now));
+                if !node.is_running() && !node.is_in_maintenance() {
+                    ages.insert(Loss::Node { node: id }, node.get_downtime(now));
                 } else if node.get_disk_health() == Some(DiskHealth::Failed) {
                     ages.insert(Loss::Disk { node: id }, Duration::ZERO);
                 }
             }
         }
-        for (&loss, &start) in self.status_losses.iter().flatten() {
-            ages.insert(loss, now.saturating_duration_since(start));
-        }
+        ages.extend(self.list_status_loss_ages(now).unwrap_or_default());
         ages
     }
 
@@ -151,10 +167,11 @@ impl Monitor {
                 let holders = holder.into_iter();
                 let mut nodes = holders.flat_map(|holder| self.list_operator_nodes(holder));
                 (holder == Some(operator) || header.rebuilding_operators[index].is_none())
-                    && nodes.any(|(_, node)| node.is_up())
+                    && nodes.any(|(_, node)| node.is_running())
             }),
-            Loss::Node { node } => has_recovered(node, NodeObservation::is_up),
+            Loss::Node { node } => has_recovered(node, NodeObservation::is_running),
             Loss::Disk { node } => has_recovered(node, NodeObservation::has_working_disk),
+            Loss::UnreadableSegments if self.may_have_outdated_map() => false,
             Loss::CatalogHost { .. } | Loss::UnreadableSegments => {
                 let losses = self.status_losses.as_ref();
                 losses.is_some_and(|losses| !losses.contains_key(&loss))
@@ -162,16 +179,16 @@ impl Monitor {
         }
     }
 
-    /// Returns the time since the last report of `operator`. `None` if a node is up, or if every
+    /// Returns the time since a node of `operator` last ran. `None` if one runs, or if every
     /// node that stores data is in maintenance.
     fn measure_outage(&self, operator: OperatorId, now: Instant) -> Option<Duration> {
         let list_nodes = || self.list_operator_nodes(operator).map(|(_, node)| node);
         let is_announced = list_nodes().any(NodeObservation::is_in_maintenance)
             && list_nodes().all(|node| node.is_in_maintenance() || !is_source(node));
-        if is_announced || list_nodes().any(NodeObservation::is_up) {
+        if is_announced || list_nodes().any(NodeObservation::is_running) {
             return None;
         }
-        list_nodes().map(|node| node.get_silence(now)).min()
+        list_nodes().map(|node| node.get_downtime(now)).min()
     }
 }
 

@@ -7,8 +7,10 @@ mod config;
 mod coverage;
 mod due_commands;
 mod lag;
+mod loss_timers;
 mod losses;
 mod maintenance;
+mod missing_lease;
 mod node_gaps;
 mod node_state;
 mod placement;
@@ -21,6 +23,7 @@ mod stored_findings;
 
 pub use config::MonitorConfig;
 pub use coverage::GroupCoverage;
+pub use missing_lease::MissingLease;
 
 use crate::planner::TailPlanner;
 use coravel_catalog_state::{
@@ -55,6 +58,9 @@ pub struct ReportStreamId(u64);
 pub struct Monitor {
     config: MonitorConfig,
     started_at: Instant,
+    missing_lease: Option<MissingLease>,
+    /// `started_at`, or the last time at which the lease was missing.
+    lease_held_since: Instant,
     /// The map from which `nodes` has its owned groups.
     map_version: Option<MapVersion>,
     nodes: BTreeMap<NodeId, NodeObservation>,
@@ -66,8 +72,9 @@ pub struct Monitor {
     audit_failure_counts: BTreeMap<OperatorId, u64>,
     cut_off_report_times: BTreeMap<OperatorId, Instant>,
     commit_times: CommitTimes,
-    /// The start of each loss that only a status reveals. `None` before this term's first status.
-    status_losses: Option<BTreeMap<Loss, Instant>>,
+    /// For each loss that only a status reveals, when this leader first saw it and its age then.
+    /// `None` before this term's first status.
+    status_losses: Option<BTreeMap<Loss, (Instant, Duration)>>,
     /// The counts of the segments that the last status could not classify without their rows.
     verifications: BTreeMap<GroupId, IntervalCount>,
     /// For each slot that is being rebuilt, with its operator.
@@ -87,6 +94,8 @@ impl Monitor {
         let mut monitor = Self {
             config,
             started_at: now,
+            missing_lease: None,
+            lease_held_since: now,
             map_version: None,
             nodes: BTreeMap::new(),
             stream_count: 0,
@@ -105,6 +114,7 @@ impl Monitor {
             .commit_times
             .record_index(machine.get_position().index, now);
         monitor.load_findings(machine)?;
+        monitor.load_node_timers(&machine.get_view())?;
         Ok(monitor)
     }
 
@@ -125,7 +135,7 @@ impl Monitor {
     pub fn handle_stream_closed(&mut self, node: NodeId, stream: ReportStreamId, now: Instant) {
         if let Some(observation) = self.find_streaming_node(node, stream) {
             if observation.is_up() {
-                observation.last_report_at = now;
+                observation.record_activity(now);
             }
             observation.stream = None;
             observation.gaps = Default::default();
@@ -179,14 +189,13 @@ impl Monitor {
         observation.record_boot_id(report.boot_id, now);
         observation.reporting_since.get_or_insert(index);
         let was_heard = observation.get_silence(now) < report_timeout;
-        let healthy_since = observation
-            .healthy_since
-            .filter(|_| was_heard)
-            .unwrap_or(now);
-        observation.healthy_since =
-            (report.disk_health == DiskHealth::Healthy).then_some(healthy_since);
+        let continue_period = |start: Option<Instant>| start.filter(|_| was_heard).unwrap_or(now);
+        observation.healthy_since = (report.disk_health == DiskHealth::Healthy)
+            .then(|| continue_period(observation.healthy_since));
+        observation.working_since = (report.disk_health != DiskHealth::Failed)
+            .then(|| continue_period(observation.working_since));
         observation.is_disconnected = false;
-        observation.last_report_at = now;
+        observation.record_activity(now);
         observation.restored_bytes = report.repair.restored_bytes;
         observation.report = Some(report);
         if observation.has_working_disk() {

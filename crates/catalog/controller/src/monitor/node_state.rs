@@ -47,6 +47,14 @@ pub(super) struct NodeObservation {
     pub is_disconnected: bool,
     /// The time of the last report, or at which the monitor learned of the node.
     pub last_report_at: Instant,
+    /// The node runs, but has not reported because the catalog has no lease or has just obtained one.
+    pub is_awaiting_lease: bool,
+    /// `last_report_at`, or a later time at which the node awaited the lease.
+    last_running_at: Instant,
+    /// The part of the current downtime that earlier leaders have measured.
+    pub earlier_downtime: Duration,
+    /// The part of the current downtime in which the catalog had no lease.
+    pub downtime_without_lease: Duration,
     /// The last report, while the node is up. Its groups are sorted.
     pub report: Option<NodeReport>,
     /// From the reports on `stream`. It counts only together with `report`.
@@ -60,6 +68,8 @@ pub(super) struct NodeObservation {
     /// When a process reported again after another had taken over.
     pub duplicate_seen_at: Option<Instant>,
     pub healthy_since: Option<Instant>,
+    /// Like `healthy_since`, but the disk may be full.
+    pub working_since: Option<Instant>,
     /// Mirrors the stored maintenance, as of the last poll or status.
     pub maintenance_end_unix_ms: Option<u64>,
     /// Outlives `report`, so that the cluster's total does not fall when a node goes down.
@@ -79,6 +89,10 @@ impl NodeObservation {
             stream: None,
             is_disconnected: false,
             last_report_at: now,
+            is_awaiting_lease: false,
+            last_running_at: now,
+            earlier_downtime: Duration::ZERO,
+            downtime_without_lease: Duration::ZERO,
             report: None,
             gaps: NodeGaps::default(),
             is_report_current: false,
@@ -86,6 +100,7 @@ impl NodeObservation {
             boot_ids: [None; 2],
             duplicate_seen_at: None,
             healthy_since: None,
+            working_since: None,
             maintenance_end_unix_ms: None,
             restored_bytes: 0,
             groups: Vec::new(),
@@ -99,6 +114,34 @@ impl NodeObservation {
         self.report.is_some()
     }
 
+    pub fn is_running(&self) -> bool {
+        self.is_up() || self.is_awaiting_lease
+    }
+
+    pub fn record_activity(&mut self, now: Instant) {
+        (self.last_report_at, self.is_awaiting_lease) = (now, false);
+        self.reset_downtime(now);
+    }
+
+    pub fn reset_downtime(&mut self, now: Instant) {
+        self.last_running_at = now;
+        (self.earlier_downtime, self.downtime_without_lease) = (Duration::ZERO, Duration::ZERO);
+    }
+
+    /// Records that the catalog had no lease from `start` until `now`.
+    pub fn add_time_without_lease(&mut self, start: Instant, now: Instant) {
+        self.downtime_without_lease +=
+            now.saturating_duration_since(start.max(self.last_running_at));
+    }
+
+    pub fn get_downtime_with_lease(&self, now: Instant) -> Duration {
+        (self.get_downtime(now)).saturating_sub(self.downtime_without_lease)
+    }
+
+    pub fn get_downtime(&self, now: Instant) -> Duration {
+        self.earlier_downtime + now.saturating_duration_since(self.last_running_at)
+    }
+
     pub fn get_disk_health(&self) -> Option<DiskHealth> {
         self.report.as_ref().map(|report| report.disk_health)
     }
@@ -110,6 +153,11 @@ impl NodeObservation {
 
     pub fn is_healthy_for(&self, duration: Duration, now: Instant) -> bool {
         self.healthy_since
+            .is_some_and(|time| now.saturating_duration_since(time) >= duration)
+    }
+
+    pub fn is_working_for(&self, duration: Duration, now: Instant) -> bool {
+        self.working_since
             .is_some_and(|time| now.saturating_duration_since(time) >= duration)
     }
 
@@ -173,7 +221,7 @@ impl NodeObservation {
     pub fn clear_report(&mut self) {
         self.report = None;
         self.reporting_since = None;
-        self.healthy_since = None;
+        (self.healthy_since, self.working_since) = (None, None);
         for owned in &mut self.groups {
             (owned.watermark, owned.listed_through, owned.is_refilling) = (None, None, false);
         }

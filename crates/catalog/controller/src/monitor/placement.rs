@@ -35,8 +35,8 @@ impl Monitor {
     }
 
     /// An event can leave a slot unbalanced, because a node was down or lacked space. So a slot whose
-    /// nodes are healthy is rebalanced periodically. A restored catalog defers moves, so it does not
-    /// wait for that. The moves that shorten a rebuild are undone only after it.
+    /// disks work, even if one is full, is rebalanced periodically. A restored catalog defers moves,
+    /// so it does not wait for that. The moves that shorten a rebuild are undone only after it.
     fn find_operator_to_rebalance(&self, view: &View, now: Instant) -> Option<OperatorId> {
         let delay = self.config.mark_in_delay;
         let operators = view.state.map.membership.slot_operators.into_iter();
@@ -51,7 +51,7 @@ impl Monitor {
                 && (tracks_unassigned_groups(view)
                     || (age >= delay
                         && !self.is_tail_planned(operator, view)
-                        && nodes.all(|(_, node)| node.is_healthy_for(delay, now))))
+                        && nodes.all(|(_, node)| node.is_working_for(delay, now))))
         })
     }
 
@@ -122,7 +122,9 @@ impl Monitor {
                     || free_bytes > refusal.free_bytes + refusal.free_bytes / 8
             }) && failure.iter().all(|(_, node)| {
                 node.get_disk_health() == Some(DiskHealth::Failed)
-                    || (node.get_silence(now) >= timeout && !node.is_in_maintenance())
+                    || (self.are_reports_due(now)
+                        && node.get_downtime_with_lease(now) >= timeout
+                        && !node.is_in_maintenance())
             })
         };
         // A revoked node keeps the groups that could not move at its revocation.

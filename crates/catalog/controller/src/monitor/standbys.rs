@@ -24,6 +24,10 @@ impl Monitor {
                 standbys.push((free_bytes, operator.name.clone()));
             }
         }
+        // A replacement cannot commit without a lease.
+        if status.lacks_lease {
+            return;
+        }
         standbys.sort();
         let lost_ids = Vec::from_iter(
             status

@@ -79,8 +79,8 @@ impl Monitor {
             }
             let is_behind = |index: &CommitIndex| {
                 node.groups.iter().any(|owned| {
-                    owned.is_refilling
-                        && owned.watermark.is_some_and(|watermark| watermark < *index)
+                    let index = owned.epoch.max(*index);
+                    owned.is_refilling && owned.watermark.is_some_and(|watermark| watermark < index)
                 })
             };
             hints.refilling_nodes.extend(
@@ -133,7 +133,12 @@ impl Monitor {
         };
         let counts = self.count_segments(&view, &groups)?;
         let mut repair = self.sum_repair_progress(&view);
-        repair.unrecoverable_count = repair.unrecoverable_count.max(counts.unrecoverable_count);
+        let lacks_lease = self.missing_lease.is_some();
+        // No repair runs without a lease, so none has shown that a segment is unrecoverable.
+        repair.unrecoverable_count = match lacks_lease {
+            true => 0,
+            false => repair.unrecoverable_count.max(counts.unrecoverable_count),
+        };
         let mut unrecoverable_objects = Vec::new();
         if repair.unrecoverable_count > 0 {
             unrecoverable_objects = self.sample_unrecoverable_objects(&view, &groups)?;
@@ -154,11 +159,11 @@ impl Monitor {
             }
         }
         self.report_lost_commits(&view, &mut processes)?;
-        self.record_status_losses(&catalog, counts.unrecoverable_count > 0, now);
+        self.record_status_losses(&view, &catalog, counts.unrecoverable_count > 0, now)?;
         let mut status = ClusterStatus {
             losses: self.list_losses(&view, now, wall_clock_ms)?,
-            lacks_lease: false,
-            writable: self.has_writable_group(&view),
+            lacks_lease,
+            writable: !lacks_lease && self.has_writable_group(&view),
             full_redundancy: !map.groups.is_empty() && are_nodes_complete,
             operators: map
                 .membership
@@ -180,7 +185,7 @@ impl Monitor {
             noncurrent_version_count: header.noncurrent_version_count.unwrap_or(0),
             segment_count: header.segment_count,
             processes,
-            readable: counts.unrecoverable_count + counts.unverified_count == 0,
+            readable: !lacks_lease && counts.unrecoverable_count + counts.unverified_count == 0,
             unreadable_segment_count: counts.unrecoverable_count,
             unverified_segment_count: counts.unverified_count,
             segments_by_reachable_projections: counts.by_projections,
@@ -229,7 +234,7 @@ impl Monitor {
                  salvage the lost writes and run `coravel catalog accept-loss {incarnation}`",
                 lineage.get_last_index(incarnation)
             );
-            processes.add_problem(Identity::Node(id), description);
+            processes.add_lost_commit_problem(Identity::Node(id), description);
         }
         Ok(())
     }
@@ -270,7 +275,7 @@ impl Monitor {
             suggested_standby: None,
             slot,
             replaced: slot.is_some() && find_held_slot(&view.state.map, id).is_none(),
-            reachable: up_node_count > 0,
+            reachable: nodes.iter().any(|(_, node)| node.is_running()),
             rebuilding: view.state.header.rebuilding_operators.contains(&Some(id))
                 && !self.has_finished_rebuild(id, record.granted_at, view),
             node_count: nodes.len() as u32,
@@ -345,7 +350,7 @@ fn build_node_status(id: NodeId, record: &NodeRecord, node: &NodeObservation) ->
         host: record.registration.host.clone(),
         mount_point: record.registration.mount_point.clone(),
         maintenance_end_unix_ms: node.maintenance_end_unix_ms,
-        is_awaiting_lease: false,
+        is_awaiting_lease: node.is_awaiting_lease,
         disk_health: node.get_disk_health(),
         group_count: node.groups.len() as u32,
         unreleased_group_count: node

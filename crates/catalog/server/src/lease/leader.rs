@@ -9,10 +9,13 @@ use super::tracker::{CatalogState, LeaseTracker, Step, VerifiedReport};
 use crate::error::build_unavailable;
 use crate::replica::Replica;
 use crate::service::{Leadership, confirm_leadership, get_leadership, run_internal_commands};
+use coravel_catalog_controller::MissingLease;
 use coravel_catalog_raft::storage::run_blocking;
 use coravel_catalog_state::{Branches, EpochRecord, HeadState, InternalCommand, Lineage};
 use coravel_protocol::catalog::CatalogFailure;
-use coravel_protocol::head::{Head, LeaseEpoch, LeaseStatus, Signed, has_catalog_lease};
+use coravel_protocol::head::{
+    HEAD_INTERVAL, Head, LeaseEpoch, LeaseStatus, Signed, has_catalog_lease,
+};
 use coravel_protocol::history::BranchPosition;
 use coravel_protocol::roster::{QuorumKind, Roster};
 use coravel_types::{ClusterMap, CommitIndex, MapVersion, NodeId};
@@ -94,6 +97,15 @@ impl LeaderLease {
 
     pub fn record_legacy_node(&self, node: NodeId) {
         self.legacy_nodes.lock().insert(node);
+    }
+
+    /// Returns what the monitor needs while the catalog has no lease.
+    pub fn build_missing_lease(&self, replica: &Replica) -> MissingLease {
+        let report_timeout = HEAD_INTERVAL + replica.config.monitor.report_timeout;
+        MissingLease {
+            running_nodes: self.streams.list_running_nodes(report_timeout),
+            is_fenced: self.progress.borrow().step == Step::IssueHeads && !is_gate_closed(replica),
+        }
     }
 
     /// Makes the next head, which includes a changed cluster map, start at once.

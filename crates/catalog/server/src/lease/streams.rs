@@ -1,7 +1,7 @@
 //! The leader's end of each node's `CatalogRequest::ExchangeHeads` stream.
 
 use super::holder::may_serve;
-use super::leader::{Broadcast, LeaderLease};
+use super::leader::Broadcast;
 use super::signatures::StatementCache;
 use super::tracker::VerifiedReport;
 use crate::error::{RequestError, build_unavailable};
@@ -40,21 +40,20 @@ pub struct HeadStreams(Mutex<BTreeMap<NodeId, StreamEntry>>);
 
 struct StreamEntry {
     placement: Option<Digest>,
+    reported_at: Instant,
     fetches: mpsc::Sender<PlacementReply>,
 }
 
-impl LeaderLease {
-    /// Returns the nodes whose stream of heads is open.
-    pub fn list_connected_nodes(&self) -> BTreeSet<NodeId> {
-        let entries = self.streams.0.lock();
-        let open = entries
-            .iter()
-            .filter(|(_, entry)| !entry.fetches.is_closed());
-        open.map(|(&node, _)| node).collect()
-    }
-}
-
 impl HeadStreams {
+    /// Returns the nodes whose open stream has delivered a report within `report_timeout`.
+    pub(super) fn list_running_nodes(&self, report_timeout: Duration) -> BTreeSet<NodeId> {
+        let entries = self.0.lock();
+        let running = entries.iter().filter(|(_, entry)| {
+            !entry.fetches.is_closed() && entry.reported_at.elapsed() < report_timeout
+        });
+        running.map(|(&node, _)| node).collect()
+    }
+
     /// Asks the nodes that have reported the placement `digest`, until one of them sends it.
     pub async fn fetch_placement(&self, digest: Digest) -> Option<PlacementMap> {
         let mut senders: Vec<_> = self
@@ -123,6 +122,7 @@ impl HeadExchange<'_> {
         let (sender, mut fetches) = mpsc::channel(1);
         let entry = StreamEntry {
             placement: None,
+            reported_at: Instant::now(),
             fetches: sender,
         };
         lease.streams.0.lock().insert(self.node, entry);
@@ -185,7 +185,7 @@ impl HeadExchange<'_> {
     async fn submit_report(&mut self, report: &HeadReport, round_number: Option<u64>) {
         let (endpoint, lease) = (&self.replica.endpoint, &self.leadership.lease);
         if let Some(entry) = lease.streams.0.lock().get_mut(&self.node) {
-            entry.placement = report.placement;
+            (entry.placement, entry.reported_at) = (report.placement, Instant::now());
         }
         if round_number.is_some() {
             self.placement_failure_count = 0;

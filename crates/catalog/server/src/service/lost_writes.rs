@@ -137,14 +137,14 @@ pub async fn add_loss_problems(
         };
         status
             .processes
-            .add_problem(Identity::Gateway(gateway), description);
+            .add_lost_commit_problem(Identity::Gateway(gateway), description);
     }
     for gateway in history.gateways_with_lost_locks {
         let description = "a restore of the catalog has lost locks of its hospital, whose older data \
             is therefore locked: set them again, and run `coravel object confirm-locks`";
         status
             .processes
-            .add_problem(Identity::Gateway(gateway), description.to_owned());
+            .add_lost_commit_problem(Identity::Gateway(gateway), description.to_owned());
     }
     Ok(())
 }

@@ -22,6 +22,7 @@ use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
 use coravel_protocol::events::{Action, Event};
 use coravel_protocol::head::PlacementMap;
+use coravel_protocol::scope::StatusScope;
 use coravel_types::{CatalogHostId, Identity, Revocation};
 use futures::FutureExt;
 use tokio::time::{Instant, sleep};
@@ -77,9 +78,11 @@ pub async fn set_maintenance(
         has_nodes: duration_seconds > 0,
         has_hosts: false,
     };
+    let party = StatusScope::from_identity(caller.identity);
     let action = Action::SetMaintenance {
         host: host.clone(),
         duration_seconds,
+        operators: party.list_host_operators(&replica.state.get_map(), &host),
     };
     let event = caller.build_event(replica, action);
     let clock = leadership.clock;

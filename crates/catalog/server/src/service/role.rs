@@ -7,7 +7,7 @@ use super::reads::wait_for_commits;
 use crate::clock::CatalogClock;
 use crate::consensus::{list_hosts, reconcile_membership, watch_host_replacement};
 use crate::error::{RequestError, build_unavailable};
-use crate::lease::{is_lease_enforced, maintain_lease, may_serve};
+use crate::lease::{is_gate_closed, is_lease_enforced, maintain_lease, may_serve};
 use crate::replica::{RaftView, Replica};
 use coravel_catalog_controller::Monitor;
 use coravel_catalog_raft::ReplicaError;
@@ -174,17 +174,22 @@ async fn publish_hints(replica: &Replica, leadership: &Leadership) {
     }
 }
 
+/// Without a lease it only logs the losses, which change no object and no map.
 async fn propose_due_commands(replica: &Replica, leadership: &Leadership) {
     let (clock, host) = (leadership.clock, replica.id.host);
     loop {
         sleep(POLL_INTERVAL).await;
-        if !may_serve(replica) {
-            continue;
-        }
         let _guard = leadership.map_locks.change.lock().await;
+        let has_lease = may_serve(replica);
+        let missing_lease = (!has_lease || is_gate_closed(replica))
+            .then(|| leadership.lease.build_missing_lease(replica));
         let poll = leadership.run_on_monitor(replica, move |monitor, state| {
             let now = Instant::now();
-            let mut commands = monitor.poll_commands(state, now, clock.get_unix_ms())?;
+            monitor.observe_lease(missing_lease, now);
+            let mut commands = Vec::new();
+            if has_lease {
+                commands = monitor.poll_commands(state, now, clock.get_unix_ms())?;
+            }
             commands.extend(monitor.poll_dated_commands(state, host, now, read_wall_clock_ms())?);
             Ok(commands)
         });

@@ -11,7 +11,7 @@ use coravel_protocol::status::{
     AffectedObjectCursor, AffectedObjectPage, CatalogStatus, ClusterStatus,
 };
 use coravel_runtime::read_wall_clock_ms;
-use coravel_types::{Identity, NodeId};
+use coravel_types::Identity;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -77,7 +77,12 @@ pub async fn compute_status(
         is_full: replica.disk_space.is_quorum_low(),
         backup_age_seconds: replica.archive.get_catalog_age().map(|age| age.as_secs()),
     };
+    let lease_problem = get_lease_status(replica).await?.problem;
+    let missing_lease = lease_problem
+        .is_some()
+        .then(|| leadership.lease.build_missing_lease(replica));
     let computation = leadership.run_confirmed_read(replica, move |monitor, state| {
+        monitor.observe_lease(missing_lease, Instant::now());
         monitor.compute_status(state, catalog, scope, Instant::now(), read_wall_clock_ms())
     });
     let mut status = computation.await?;
@@ -93,8 +98,7 @@ pub async fn compute_status(
             .processes
             .add_problem(Identity::Catalog(replica.id.host), description);
     }
-    if let Some(description) = get_lease_status(replica).await?.problem {
-        apply_missing_lease(&mut status, &leadership.lease.list_connected_nodes());
+    if let Some(description) = lease_problem {
         status
             .processes
             .add_problem(Identity::Catalog(replica.id.host), description);
@@ -120,29 +124,4 @@ fn convert_maintenance_ends(
     for end_unix_ms in nodes.filter_map(|node| node.maintenance_end_unix_ms.as_mut()) {
         *end_unix_ms = wall_clock_ms + end_unix_ms.saturating_sub(now_ms);
     }
-}
-
-/// A node that starts while the catalog has no lease receives no map, and so sends no report. Only
-/// its stream of heads, which `connected_nodes` lists, shows that it runs.
-fn apply_missing_lease(status: &mut ClusterStatus, connected_nodes: &BTreeSet<NodeId>) {
-    (status.lacks_lease, status.readable, status.writable) = (true, false, false);
-    let mut connected_operators = BTreeSet::new();
-    for node in status
-        .nodes
-        .iter_mut()
-        .filter(|node| node.disk_health.is_none())
-    {
-        node.is_awaiting_lease = connected_nodes.contains(&node.id);
-        connected_operators.extend(node.is_awaiting_lease.then_some(node.id.operator));
-    }
-    for operator in &mut status.operators {
-        operator.reachable |= operator
-            .id
-            .is_some_and(|id| connected_operators.contains(&id));
-        operator.suggested_standby = None;
-    }
-    // Without the reports, no loss is known, and no replacement could commit.
-    status.losses.clear();
-    status.unrecoverable_objects.clear();
-    status.repair.unrecoverable_count = 0;
 }

@@ -3,13 +3,20 @@
 use super::ApplyTransaction;
 use crate::error::RequestResult;
 use crate::log_command::InternalCommand;
-use coravel_protocol::events::{Action, EVENT_LOG_LEVEL, Event, EventKind};
+use coravel_protocol::events::{
+    Action, EVENT_LOG_LEVEL, Event, EventKind, LOSS_TIMER_LEVEL, LossTimers,
+};
 use coravel_types::{CommitIndex, Identity};
 
 impl ApplyTransaction {
     pub(super) fn record_events(&mut self, events: &[Event]) -> RequestResult<()> {
         self.require_feature_level(EVENT_LOG_LEVEL)?;
         Ok(self.tables.append_events(self.get_index(), events)?)
+    }
+
+    pub(super) fn set_loss_timers(&mut self, timers: &LossTimers) -> RequestResult<()> {
+        self.require_feature_level(LOSS_TIMER_LEVEL)?;
+        Ok(self.tables.set_loss_timers(timers)?)
     }
 
     pub(super) fn apply_with_event(

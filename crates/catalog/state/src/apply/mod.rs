@@ -386,6 +386,7 @@ impl ApplyTransaction {
             InternalCommand::AssumeLostLocks => self.adopt_lock_digests(None),
             InternalCommand::AdoptMap(change) => self.adopt_map(change),
             InternalCommand::RecordEvents(events) => self.record_events(events),
+            InternalCommand::SetLossTimers(timers) => self.set_loss_timers(timers),
             InternalCommand::ApplyWithEvent { command, event } => {
                 self.apply_with_event(command, event)
             }

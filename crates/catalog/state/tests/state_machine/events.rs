@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use crate::monitor::Leader;
 use coravel_catalog_controller::plan_command;
-use coravel_catalog_state::InternalCommand;
+use coravel_catalog_state::{InternalCommand, describe_action};
 use coravel_protocol::command::{AdminCommand, Command};
 use coravel_protocol::events::*;
 use coravel_protocol::query::ListEvents;
@@ -12,8 +12,12 @@ use std::time::Duration;
 
 impl Leader {
     pub fn with_event_log() -> Self {
+        Self::with_feature_level(EVENT_LOG_LEVEL)
+    }
+
+    pub fn with_feature_level(level: FeatureLevel) -> Self {
         let mut leader = Self::new();
-        let command = InternalCommand::RaiseFeatureLevel(EVENT_LOG_LEVEL);
+        let command = InternalCommand::RaiseFeatureLevel(level);
         leader.harness.apply_internal(command).unwrap();
         leader.send_reports_except(&[]);
         leader
@@ -24,6 +28,10 @@ impl Leader {
         self.advance_time(Duration::from_secs(seconds));
         self.send_reports_except(silent_nodes);
         self.apply_due_commands();
+        self.apply_dated_commands();
+    }
+
+    pub fn apply_dated_commands(&mut self) {
         let (machine, unix_ms) = (&self.harness.machine, self.harness.unix_ms);
         let commands =
             self.monitor
@@ -187,4 +195,24 @@ fn restore_keeps_the_events_of_its_backup_and_adds_its_own() {
     };
     let expected = [event.kind.clone(), EventKind::Action(restore)];
     assert_eq!(leader.list_event_kinds(Identity::Admin), expected);
+}
+
+#[test]
+fn operator_sees_the_drain_of_its_host() {
+    let leader = Leader::with_feature_level(FeatureLevel::GUARDED_ERASURE);
+    let nodes = [build_node_id(1, 0), build_node_id(2, 0)];
+    let host = build_registration(nodes[0]).host;
+    let drain = Command::Administer(AdminCommand::DrainHost { host: host.clone() });
+    let describe_drain = |leader: &Leader| {
+        describe_action(&leader.harness.machine.get_map(), Identity::Admin, &drain).unwrap()
+    };
+    let event = build_event(Identity::Admin, describe_drain(&leader));
+    let command = InternalCommand::RecordEvents(vec![event]);
+    leader.harness.apply_internal(command).unwrap();
+    let counts = nodes.map(|node| leader.list_event_kinds(Identity::Node(node)).len());
+    assert_eq!(counts, [1, 0]);
+
+    // Replicas of release 0.9.0 must store the same bytes.
+    let encoding = minicbor::to_vec(describe_drain(&Leader::with_event_log()));
+    assert_eq!(encoding.unwrap(), minicbor::to_vec((8, host)).unwrap());
 }

@@ -413,3 +413,32 @@ fn hospital_is_revoked_only_without_objects() {
     leader.harness.mutate_now(deletion).unwrap();
     leader.revoke_party(revocation).unwrap();
 }
+
+#[test]
+fn node_that_joins_in_a_maintenance_receives_groups_beside_a_full_node() {
+    let mut leader = Leader::with_event_log();
+    let (full_node, new_node) = (build_node_id(0, 0), build_node_id(0, 3));
+    let host = build_registration(full_node).host;
+    leader.start_maintenance(Identity::Admin, &host).unwrap();
+    let mut registration = build_registration(new_node);
+    registration.host = host.clone();
+    leader.harness.register_node(new_node, registration);
+    leader.send_reports_except(&[]);
+    leader.set_maintenance(Identity::Admin, &host, 0).unwrap();
+    assert_eq!(leader.count_groups(new_node), 0);
+    let nodes = [list_operator_nodes(0), vec![new_node]].concat();
+    let streams = Vec::from_iter(nodes.iter().map(|&node| leader.send_report(node, |_| {})));
+    for _ in 0..70 {
+        leader.advance_time(std::time::Duration::from_secs(1));
+        let machine = &leader.harness.machine;
+        for (&node, &stream) in nodes.iter().zip(&streams) {
+            let mut report = build_report(&machine.get_map(), node, machine.get_position().index);
+            if node == full_node {
+                report.disk_health = DiskHealth::Full;
+            }
+            (leader.monitor).handle_report(machine, node, stream, report, leader.now);
+        }
+        leader.apply_due_commands();
+    }
+    assert!(leader.count_groups(new_node) > 0);
+}

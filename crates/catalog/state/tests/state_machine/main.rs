@@ -29,6 +29,7 @@ mod names;
 mod node_maps;
 mod objects;
 mod ordering;
+mod outages;
 mod placement;
 mod possible_losses;
 mod reachability;

@@ -102,9 +102,8 @@ impl StatusArguments {
         if self.nodes {
             sections.push(format_nodes(status));
         }
-        if status.repair.unrecoverable_count + status.unverified_segment_count > 0
-            || !status.unrecoverable_objects.is_empty()
-        {
+        let affected_count = status.repair.unrecoverable_count + status.unverified_segment_count;
+        if !status.lacks_lease && (affected_count > 0 || !status.unrecoverable_objects.is_empty()) {
             sections.push(format_unrecoverable(status));
         }
         Ok(sections.join("\n\n"))

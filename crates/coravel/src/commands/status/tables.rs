@@ -133,7 +133,7 @@ pub fn format_losses(status: &ClusterStatus) -> Option<String> {
     if status.losses.len() > MAX_LISTED_LOSS_COUNT {
         text += "\n  ...";
     }
-    if status.processes.scope == StatusScope::Trust {
+    if status.processes.scope == StatusScope::Trust && !status.lacks_lease {
         for (operator, _) in status.list_lost_operators() {
             text += &format!("\n{}", describe_replacement(operator));
         }
