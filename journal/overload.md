@@ -23,7 +23,7 @@ A write is refused before its body, by its gateway's request queue. The leader a
 | A replica serves gateways on a runtime of their own | `listener.rs` |
 | A stalled leader hands over only to a voter that was ahead at half of the stall | `election.rs` |
 | The commit timeout grows with the quorum's disk latency | `proposals.rs` |
-| An acknowledgement carries the age of a standing queue, in the log's queue or the runtime's | `service/overload.rs` |
+| A ticket or an acknowledgement carries the age of a standing queue, the log's or the runtime's. Such a ticket gets no second sample | `service/overload.rs` |
 | On that signal, or when busy nodes refuse a segment twice, a gateway runs 70% of its writes, at least 8, and then grows by 16 t² | `adaptive_limit.rs` |
 | A gateway's writes share 50 hedges and retries a second. A leader that answers other requests is not reported | `leader_load.rs` |
 | A node refuses an upload at one to three times its limits, by a hash of the segment's ID, and drops one that is abandoned in its queue | `requests/admission.rs` |
@@ -53,6 +53,10 @@ on a node. A signal refuses nothing. A write is refused only if 256 of its acces
 | 128 concurrent DeleteObjects: leader changes; the other hospital's GET p99 and failures | 4, 5; 0.94, 1.18 s; 0 | 0; 0.58 s; 0 |
 | 2 PUTs a second, each fsync of all five replicas delayed by 1.5 s | 52 of 81 succeeded; no leader change | 81 of 81, p50 6 s |
 | Nodes with 8 ms syncs: PUTs a second on 400; 2,000 connections | Not run | 214; 396 |
+| Replicas on one CPU, 10 gateways: PUTs a second on 500; 6,000 connections | Not run | 484; 607; no leader change |
+
+No run had the signal on tickets. In the last one no PUT ended in the first 6 s, and the gateways' limits then fell to between 94 and 324.
+The machine starved the gateways too, so it does not show that the catalog was the limit. The testers' 32,000 connections were not repeated.
 
 Bounded entries alone did not keep the leader. The deletions waited over 10 s, and their gateway reported the leader as unreachable. One
 handover also went to a voter that had merely finished the same entry first, hence the check at half of the stall.
@@ -63,8 +67,8 @@ With slow disks each entry waited 3 s for its predecessor and 3 s for itself, so
 
 - **Tuning on an idle machine.** Every constant above is a first guess.
 - **`SlowDown` within 1 s.** 256 writes wait however narrow the queue is, so an admitted one can take seconds, and one is refused only after 10 s.
-- **The first burst.** A gateway starts with up to 512 writes, and learns of the overload from their acknowledgements. A mutation that waits over
-  10 s is sent again, and can end with an unknown outcome. A signal on tickets would arrive sooner. Renewals and second tickets continue.
+- **The first burst.** A gateway starts with up to 512 writes, and learns of the overload from their replies. A mutation that waits over
+  10 s is sent again, and can end with an unknown outcome. Renewals of tickets continue.
 - **Only the request queue adapts.** Transfers of 1 MiB or more and large XML bodies leave it, and are bounded by their own fixed queues.
 - **A node's memory share refuses without the shared priority**, and a fast node can reach it before its queue is old.
 - **Rows are those that a command names.** An abort or an expiry of uploads, and a deletion of large objects, change many more.

@@ -153,6 +153,9 @@ pub struct TicketGrant {
     /// The date clock, for the dates that the gateway seals or sends in the operation.
     #[n(3)]
     pub date_unix_ms: u64,
+    /// As in `catalog::Acknowledgement`.
+    #[n(4)]
+    pub queue_age_ms: Option<u32>,
 }
 
 /// The order of a mutation from feature level 7. The rows that it writes store its ticket's time.

@@ -117,6 +117,12 @@ impl CatalogClient {
         self.leader_load.lock().overloaded_at
     }
 
+    pub(crate) fn record_queue_age(&self, queue_age_ms: Option<u32>) {
+        if queue_age_ms.is_some() {
+            self.leader_load.lock().overloaded_at = Some(Instant::now());
+        }
+    }
+
     pub async fn run_query<Q: TypedQuery>(&self, query: Q) -> Result<Q::Response, CatalogError> {
         let route = if self.is_node() {
             Route::Any
@@ -226,9 +232,7 @@ impl CatalogClient {
             }
             Ok((outcome, _)) => {
                 let acknowledgement = outcome?;
-                if acknowledgement.queue_age_ms.is_some() {
-                    self.leader_load.lock().overloaded_at = Some(Instant::now());
-                }
+                self.record_queue_age(acknowledgement.queue_age_ms);
                 if let Some(position) = acknowledgement.position.or(min_position) {
                     self.acknowledgements.record_position(position).await;
                 }

@@ -57,8 +57,10 @@ impl CatalogClient {
             let request = CatalogRequest::AcquireTicket(scope, catalog.get_fence(), unix_ms);
             let reply = catalog.send_idempotent(Route::Leader, &request).await?;
             let outcome: Result<TicketGrant, Refusal> = reply.0;
+            let grant = outcome?;
+            catalog.record_queue_age(grant.queue_age_ms);
             Ok(HeldTicket {
-                grant: outcome?,
+                grant,
                 catalog,
                 received_at: Instant::now(),
                 is_open: AtomicBool::new(true),

@@ -109,7 +109,9 @@ async fn acquire_ticket(
     };
     let held = catalog.acquire_ticket(scope.clone()).await?;
     let mut order = build_order(&held);
+    // In the leader's queue the request waits, not the reply, and a sample would lengthen that queue.
     if order.fence < order.ticket.time
+        && held.get_grant().queue_age_ms.is_none()
         && started_at.elapsed() > FENCE_TOLERANCE / 2
         && let Ok(Ok(sample)) = timeout(FENCE_SAMPLE_TIMEOUT, catalog.acquire_ticket(scope)).await
         && sample.get_grant().ticket.branch == order.ticket.branch

@@ -20,6 +20,7 @@ pub fn issue_ticket(
     gateway: GatewayId,
     scope: &TicketScope,
     gateway_unix_ms: Option<u64>,
+    queue_age_ms: Option<u32>,
 ) -> Result<Result<TicketGrant, Refusal>, CatalogFailure> {
     let leadership = get_leadership(replica)?;
     let (tickets, map) = (&leadership.tickets, replica.state.get_map());
@@ -46,6 +47,7 @@ pub fn issue_ticket(
         },
         position: replica.state.get_position(),
         map_version: map.version,
+        queue_age_ms,
         date_unix_ms,
     }))
 }

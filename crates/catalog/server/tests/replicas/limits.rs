@@ -4,6 +4,7 @@ use crate::cluster::{Cluster, GATEWAY, Writer, wait_until};
 use coravel_protocol::catalog::{CatalogFailure, CatalogReply, CatalogRequest, QueryOutcome};
 use coravel_protocol::command::{Operation, Precondition};
 use coravel_protocol::query::{GetVerdicts, ListBuckets};
+use coravel_protocol::ticket::TicketScope;
 use coravel_transport::{AbortReason, StreamOptions, TransportError};
 use coravel_types::{
     CatalogHostId, Identity, MAX_SEGMENTS_PER_OBJECT, NodeId, OperatorId, SegmentId,
@@ -117,8 +118,24 @@ async fn leader_signals_a_standing_queue_of_deletions() {
             .run_operation(build_large_deletion(request_index))
             .await;
     };
+    let observer = cluster.create_client(GATEWAY);
+    let wait_for_signals = async {
+        wait_until("a writer is signalled", async || {
+            writer.client.get_overload_time()
+        })
+        .await;
+        wait_until("a ticket has the signal", async || {
+            drop(
+                observer
+                    .acquire_ticket(TicketScope::Bucket("other".into()))
+                    .await,
+            );
+            observer.get_overload_time()
+        })
+        .await
+    };
     tokio::select! {
         _ = join_all((0..64).map(delete_keys)) => unreachable!("the load has no end"),
-        _ = wait_until("the leader signals", async || writer.client.get_overload_time()) => {}
+        _ = wait_for_signals => {}
     }
 }
