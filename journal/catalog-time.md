@@ -33,7 +33,8 @@ the real time, so a running clock moves only when it leaves the range.
 Readings no longer outlive their round. An old one continued on the reader's own monotonic clock, so with two hosts down a slewing leader
 was a majority by itself.
 
-A read without a valid date from the leader gets that of the last read or mutation. Both precede every later mutation.
+A read whose date an election has invalidated is repeated. The first version sent the date of the last mutation instead, which is safe, but was
+hours old on an idle cluster. That remains the last resort.
 
 ## Irreversible ends
 
@@ -47,8 +48,8 @@ A read without a valid date from the leader gets that of the last read or mutati
 The catalog delays an expiry by the stored lead, so listings and the scan are unchanged. A retention's duration counts from the earlier of the
 two clocks, and its date must have passed on both. A wrong clock can therefore make either end late, by its error.
 
-A maintenance is stored on the catalog's time plus an offset. Below level 10 that is the leader's wall clock at its election, which 0.9.0
-understands. The finalization fixes the offset, so no row is converted, and a maintenance that is planned during it keeps its meaning.
+A maintenance is stored on the catalog's time plus an offset. Below level 10 that is the hosts' median at the last election, which 0.9.0
+understands. The first version took the leader's own clock, and kept its error after a correction. The finalization fixes the offset, so no row is converted, and a maintenance that is planned during it keeps its meaning.
 
 ## Elections
 
@@ -68,6 +69,9 @@ raises it by 0.8 s.
 | Add 10% to every age | After any wait of over 2 s, as for an election, a write conflicts with the one that its own client has just finished |
 | `CLOCK_MONOTONIC_RAW`, which NTP does not slew | The arrival comes from the kernel's timestamps and from `Instant`, and neither the simulation nor libfaketime could test it |
 | **Add the lead that the gateway measures between two tickets, up to 10%** | Chosen. It is zero for clocks of one speed |
+
+The first version dated a sample at its request. After a partition, one stalled request's sample then hid the lead from all later ones, and a model
+tester lost 7 of 24 writes. Samples are now dated at their receipt, which can only overstate the lead.
 
 ## What stays
 

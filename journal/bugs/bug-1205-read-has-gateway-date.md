@@ -4,6 +4,6 @@
 
 **Cause.** The gateway used its own clock when a replica sent no date, and when the response started before the page.
 
-**Fix.** A replica asks the leader, or else sends the date of its last read or mutation. A gateway repeats the query for a replica of 0.9.0, and starts each listing with the last date that it has received.
+**Fix.** A replica asks the leader and repeats the read, or else sends the date of the last mutation. A gateway repeats the query for a replica of 0.9.0, and starts each listing with the last date that it has received.
 
 **Test.** `test_read_beside_a_restart_of_the_catalog_has_no_date_from_the_gateway` and `listing_has_a_date_from_the_catalog_before_its_page`.

@@ -92,7 +92,12 @@ pub struct DateClock {
 impl DateClock {
     pub fn get_unix_ms(&self, now: Instant) -> Option<u64> {
         let floor_ms = self.floor.map(|floor| floor.get_half_speed_unix_ms(now));
-        floor_ms.max(Some(self.estimate?.get_unix_ms(now)))
+        floor_ms.max(Some(self.estimate_real_time(now)?))
+    }
+
+    /// Unlike `get_unix_ms`, this steps back with a majority.
+    pub fn estimate_real_time(&self, now: Instant) -> Option<u64> {
+        Some(self.estimate?.get_unix_ms(now))
     }
 
     pub fn has_majority(&self) -> bool {
@@ -137,7 +142,7 @@ impl DateClock {
 
     /// Continues from the leader's date, so that this replica's dates follow it after an election.
     pub fn follow_leader(&mut self, unix_ms: u64, now: Instant) {
-        if self.estimate.map(|estimate| estimate.get_unix_ms(now)) < Some(unix_ms) {
+        if self.estimate_real_time(now) < Some(unix_ms) {
             self.estimate = Some(Anchor::new(unix_ms, now));
             self.apply_median(now);
         }
@@ -335,6 +340,8 @@ mod tests {
             for (hour_count, expected) in [0, 2, 4, 6].into_iter().zip(expected) {
                 host.elapsed_ms = hour_count * HOUR_MS as u64;
                 assert!((expected..=expected + 2).contains(&host.get_error_ms().unwrap()));
+                let real_unix_ms = host.clock.estimate_real_time(host.get_now()).unwrap();
+                assert!(real_unix_ms.abs_diff(host.build_date(0)) <= 2);
                 assert_eq!(host.describe_problem().contains("ahead"), expected > 0);
             }
         }

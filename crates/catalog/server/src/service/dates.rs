@@ -36,6 +36,8 @@ const OBSERVATION_INTERVAL: Duration = Duration::from_millis(50);
 const SAMPLING_TIMEOUT: Duration = Duration::from_secs(2);
 /// A follower asks the leader again before it dates a read with an older date.
 const MAX_LEADER_DATE_AGE: Duration = Duration::from_secs(3);
+/// A read is repeated if an election has invalidated its date.
+const MAX_READ_ATTEMPT_COUNT: u32 = 3;
 
 /// A result of `find_leader_date`. It is valid once a read has succeeded under the same `vote`,
 /// because a deposed leader does not know the pending dates of its successor.
@@ -52,8 +54,6 @@ struct ClockState {
     pending_dates: BTreeMap<u64, usize>,
     /// On a follower, the leader's last reply.
     leader_date: Option<LeaderDate>,
-    /// The last `LeaderDate` that a read has validated.
-    last_read_unix_ms: Option<u64>,
     catalog_time: TimeEstimate,
 }
 
@@ -92,7 +92,6 @@ impl Default for ReplicaClocks {
             date_clock: DateClock::default(),
             pending_dates: BTreeMap::new(),
             leader_date: None,
-            last_read_unix_ms: None,
             catalog_time: TimeEstimate::new(Instant::now()),
         })))
     }
@@ -143,6 +142,12 @@ impl ReplicaClocks {
         }
     }
 
+    /// Returns the hosts' median, or this host's wall clock if the date clock has not started.
+    pub fn estimate_real_time(&self) -> u64 {
+        let unix_ms = self.0.lock().date_clock.estimate_real_time(Instant::now());
+        unix_ms.unwrap_or_else(read_wall_clock_ms)
+    }
+
     pub fn describe_problem(&self) -> Option<String> {
         self.0.lock().date_clock.describe_problem(Instant::now())
     }
@@ -165,10 +170,9 @@ impl ReplicaClocks {
         Some(unix_ms.min(oldest.unwrap_or(unix_ms)))
     }
 
-    /// Returns a date that needs no leader: later mutations follow the last one and the last read.
+    /// Returns a date that needs no leader: later mutations follow the last one.
     fn get_past_date(&self, state: &StateMachine) -> u64 {
-        let clocks = self.0.lock();
-        let unix_ms = state.get_last_date_unix_ms().max(clocks.last_read_unix_ms);
+        let (clocks, unix_ms) = (self.0.lock(), state.get_last_date_unix_ms());
         // The date clock may have stepped back by over a day since.
         let max_unix_ms = clocks.date_clock.get_unix_ms(Instant::now());
         unix_ms.unwrap_or(0).min(max_unix_ms.unwrap_or(u64::MAX))
@@ -209,24 +213,28 @@ pub async fn run_dated_query(
     caller: Identity,
     query: Query,
 ) -> Result<DatedOutcome, CatalogFailure> {
-    let mut leader_date = find_recent_leader_date(replica);
-    if leader_date.is_none() {
-        // Waits for the end of an election.
-        Box::pin(wait_for_commits(replica)).await?;
-        Box::pin(fetch_leader_date(replica)).await;
-        leader_date = find_recent_leader_date(replica);
+    let mut attempt_count = 0;
+    loop {
+        attempt_count += 1;
+        let mut leader_date = find_recent_leader_date(replica);
+        if leader_date.is_none() {
+            // Waits for the end of an election.
+            Box::pin(wait_for_commits(replica)).await?;
+            Box::pin(fetch_leader_date(replica)).await;
+            leader_date = find_recent_leader_date(replica);
+        }
+        let is_last = attempt_count == MAX_READ_ATTEMPT_COUNT;
+        let past_unix_ms = is_last.then(|| replica.clocks.get_past_date(&replica.state));
+        let outcome = run_query(replica, caller, query.clone()).await?;
+        let vote = replica.view.borrow().vote;
+        let unix_ms = leader_date.and_then(|date| (date.vote == vote).then_some(date.unix_ms));
+        if let date_unix_ms @ Some(_) = unix_ms.or(past_unix_ms) {
+            return Ok(DatedOutcome {
+                outcome,
+                date_unix_ms,
+            });
+        }
     }
-    let past_unix_ms = replica.clocks.get_past_date(&replica.state);
-    let outcome = run_query(replica, caller, query).await?;
-    let vote = replica.view.borrow().vote;
-    let unix_ms = leader_date.and_then(|date| (date.vote == vote).then_some(date.unix_ms));
-    if unix_ms.is_some() {
-        replica.clocks.0.lock().last_read_unix_ms = unix_ms;
-    }
-    Ok(DatedOutcome {
-        outcome,
-        date_unix_ms: Some(unix_ms.unwrap_or(past_unix_ms)),
-    })
 }
 
 pub async fn track_clocks(replica: Arc<Replica>) -> Result<(), ReplicaError> {

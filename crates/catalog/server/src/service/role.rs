@@ -127,7 +127,7 @@ async fn run_monitor(replica: &Replica) {
     let start = LazyLock::new(|| {
         let branch = Branch {
             id: BranchId(rand::random_range(1..=u64::MAX)),
-            started_unix_ms: read_wall_clock_ms(),
+            started_unix_ms: replica.clocks.estimate_real_time(),
         };
         (branch, replica.clocks.resume_catalog_clock(&replica.state))
     });
