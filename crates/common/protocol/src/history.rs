@@ -33,7 +33,7 @@ pub struct BranchId(#[n(0)] pub u64);
 pub struct Branch {
     #[n(0)]
     pub id: BranchId,
-    /// The leader's wall clock. It only selects among histories whose loss is accepted.
+    /// The median of the catalog hosts' wall clocks, or without one the leader's.
     #[n(1)]
     pub started_unix_ms: u64,
 }

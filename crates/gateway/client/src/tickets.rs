@@ -101,11 +101,8 @@ async fn acquire_ticket(
             .seal_keys(scope.get_keys_mut());
     }
     let build_order = |held: &HeldTicket| {
-        let (time, now) = (held.get_grant().ticket.time, Instant::now());
-        let mut times = times.lock();
-        let arrival = arrived_at.map(|start| start - times.measure_drift(start, time, now));
-        times.record_ticket(started_at, time);
-        held.build_order(arrival)
+        let time = held.get_grant().ticket.time;
+        held.build_order(times.lock().record_ticket(time, arrived_at, Instant::now()))
     };
     let held = catalog.acquire_ticket(scope.clone()).await?;
     let mut order = build_order(&held);
