@@ -65,7 +65,8 @@ PutObjectLegalHold through boto3 on six nodes, with development builds on a busy
 ## Without a head, and without the bucket
 
 `accept-loss --unfenced` may miss the last head, or have none. A restored catalog then counts every digest as different, so every hospital confirms. Marking only the hospitals
-that have used Object Lock would miss one that began after the backup.
+that have used Object Lock would miss one that began after the backup. The first version kept the backup's digests. The nodes then stored those, and a model tester's second
+restore of that backup found no difference, and erased a held version. So the catalog replaces them all (`restore_after_an_unfenced_one_detects_the_possible_loss_again`).
 
 A locked bucket that was created after the backup leaves no trace, and an application may create a plain one of its name long after `confirm-locks`.
 

@@ -26,20 +26,26 @@ pub enum LockScope {
 }
 
 impl LockDigests {
+    /// Returns the digests after a commit that may have added every kind of lock for every hospital.
+    pub fn from_digest(digest: u32) -> Self {
+        Self {
+            any_lock: [digest; _],
+            bucket_lock: [digest; _],
+        }
+    }
+
     /// Returns the index of the digests of `hospital`.
     pub fn get_index(hospital: HospitalId) -> usize {
         usize::from(hospital.0) % DIGEST_COUNT
     }
 
     /// Yields the indexes at which `other` has other digests, with the widest scope that differs.
-    /// Unknown digests differ in all.
-    pub fn list_differences(self, other: Option<Self>) -> impl Iterator<Item = (usize, LockScope)> {
-        (0..DIGEST_COUNT).filter_map(move |index| match other {
-            Some(other) if self.bucket_lock[index] == other.bucket_lock[index] => {
-                (self.any_lock[index] != other.any_lock[index])
-                    .then_some((index, LockScope::Version))
+    pub fn list_differences(self, other: Self) -> impl Iterator<Item = (usize, LockScope)> {
+        (0..DIGEST_COUNT).filter_map(move |index| {
+            if self.bucket_lock[index] != other.bucket_lock[index] {
+                return Some((index, LockScope::Bucket));
             }
-            _ => Some((index, LockScope::Bucket)),
+            (self.any_lock[index] != other.any_lock[index]).then_some((index, LockScope::Version))
         })
     }
 

@@ -36,14 +36,18 @@ impl ApplyTransaction {
         }
     }
 
-    /// Indexes repeat after a loss, so the digest covers the branch too.
+    /// Identifies the current command. Indexes repeat after a loss, so it covers the branch too.
+    fn compute_lock_digest(&self) -> u32 {
+        let position = (self.state.header.get_position(), self.state.branch);
+        let hash = blake3::hash(&encode_value(&position));
+        u32::from_be_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+
     fn advance_lock_digest(&mut self, hospital: HospitalId, scope: LockScope) -> StateResult<()> {
         if !self.get_rules().records_lock_digests {
             return Ok(());
         }
-        let position = (self.state.header.get_position(), self.state.branch);
-        let hash = blake3::hash(&encode_value(&position));
-        let digest = u32::from_be_bytes(std::array::from_fn(|index| hash.as_bytes()[index]));
+        let digest = self.compute_lock_digest();
         self.edit_lock_history(|history| history.digests.set_digest(hospital, scope, digest))
     }
 
@@ -62,9 +66,12 @@ impl ApplyTransaction {
         Ok(())
     }
 
-    /// Takes over `digests`, so that a second restore of the same backup detects the loss again.
+    /// Takes over `digests`, so that a second restore of the same backup detects the loss again. Unknown
+    /// ones are replaced by new ones, which differ from those of every backup.
     pub(super) fn adopt_lock_digests(&mut self, digests: Option<LockDigests>) -> RequestResult<()> {
         self.require_feature_level(LOCK_DIGEST_LEVEL)?;
+        let digests =
+            digests.unwrap_or_else(|| LockDigests::from_digest(self.compute_lock_digest()));
         let lost_at = self.get_index();
         Ok(self.edit_lock_history(|history| {
             for (index, scope) in history.digests.list_differences(digests) {
@@ -74,7 +81,7 @@ impl ApplyTransaction {
                     losses.entry(index).or_insert(lost_at);
                 }
             }
-            history.digests = digests.unwrap_or(history.digests);
+            history.digests = digests;
         })?)
     }
 

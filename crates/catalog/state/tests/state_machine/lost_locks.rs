@@ -192,6 +192,17 @@ fn second_restore_of_a_backup_detects_the_loss_again() {
 }
 
 #[test]
+fn restore_after_an_unfenced_one_detects_the_possible_loss_again() {
+    let mut catalog = VersionHarness::with_lock_digests();
+    let backup = catalog.harness.export_snapshot();
+    catalog.harness.restore_backup(&backup, 98);
+    let command = InternalCommand::AssumeLostLocks;
+    catalog.harness.apply_internal(command).unwrap();
+    catalog.lose_commits_after(&backup, 99);
+    assert!(catalog.get_coverage().locks_lost_at.is_some());
+}
+
+#[test]
 fn backup_from_before_the_upgrade_may_lack_any_lock() {
     let mut catalog = VersionHarness::with_level(FeatureLevel::LIFECYCLE_AND_ERASURE);
     catalog.set_versioning(true).unwrap();
