@@ -74,6 +74,31 @@ fn node_that_confirms_an_erasure_has_no_copy() {
     assert!((1..=3).map(count_confirmations).sum::<u64>() > 20);
 }
 
+#[test]
+fn wrong_clocks_misdate_nothing_and_end_no_period_early() {
+    // Most catalog clocks slow; a slewing leader's handover; a restore on a fast host; a restart
+    // with two slow hosts; most catalog clocks fast.
+    let reports = std::thread::scope(|scope| {
+        let runs = [30, 32, 36, 37, 43].map(|seed| {
+            scope.spawn(move || run_for_report(&format!("seed {seed} --clocks --rounds 1")))
+        });
+        runs.map(|run| run.join().unwrap())
+    });
+    for kind in ["date", "retention", "expiry", "overwrite"] {
+        let name = format!("verified_{kind}_count");
+        let counts = reports.iter().map(|report| report[&name].as_u64().unwrap());
+        assert!(counts.sum::<u64>() > 5, "{name}: {reports:?}");
+    }
+}
+
+#[test]
+fn expiry_under_a_step_of_all_clocks_is_detected() {
+    let output = run_simulation("seed 30 --clocks --rounds 1 --plant shared-clock-steps");
+    let errors = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success());
+    assert!(errors.contains("a version expired early"), "{errors}");
+}
+
 fn run_recovery_script(script: &str) {
     for seed in 1..=3 {
         run_for_report(&format!("recovery {script} {seed}"));

@@ -1,7 +1,7 @@
 //! What the Trust's administrator does and observes.
 
 use super::{BUCKET, Cluster, Operator};
-use crate::engine::{HostId, get_address};
+use crate::engine::{HostClock, HostId, get_address, run_with_clock};
 use anyhow::{Result, bail, ensure};
 use coravel_client::{ClientError, ObjectName, ObjectReport, ProjectionState, VersionName};
 use coravel_history::{Action, ObjectClient, Recorder, retry_until_ok};
@@ -163,7 +163,8 @@ impl Cluster {
         self.run_client(self.gateways[0], async move |client| {
             let lookups = keys.iter().map(|key| {
                 retry_until_ok("a lookup", async || {
-                    let start_us = recorder.get_time_us();
+                    // The history is in true time, from which this gateway's clock may have drifted.
+                    let start_us = run_with_clock(HostClock::TRUE_TIME, || recorder.get_time_us());
                     let object = match client.lookup_object(&build_object_name(key)).await {
                         Err(ClientError::Refused(Refusal::NoSuchKey)) => None,
                         object => Some(object?),
@@ -171,7 +172,9 @@ impl Cluster {
                     let info = object.as_ref().map(|object| object.get_info());
                     let version = info.map(|info| info.attributes.etag.to_string());
                     let detail = "the final lookup".to_owned();
-                    recorder.record_event(start_us, key, Action::Read { version }, detail);
+                    run_with_clock(HostClock::TRUE_TIME, || {
+                        recorder.record_event(start_us, key, Action::Read { version }, detail)
+                    });
                     Ok(info.map(|info| info.version))
                 })
             });

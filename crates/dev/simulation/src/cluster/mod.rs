@@ -9,7 +9,8 @@ pub use disks::{DISK_CAPACITY_BYTES, has_projection_bytes};
 pub use restores::accept_lost_heads;
 
 use crate::engine::{
-    HostId, HostModel, Processes, get_address, start_engine, wake_process, with_world,
+    HostClock, HostId, HostModel, Processes, get_address, run_with_clock, start_engine,
+    wake_process, with_world,
 };
 use anyhow::{Context, Result, anyhow, ensure};
 use coravel_catalog::CatalogConfig;
@@ -48,6 +49,8 @@ pub struct ClusterOptions {
     pub round_trips: [Duration; 2],
     /// The greatest difference between two wall clocks.
     pub max_clock_skew: Duration,
+    /// How long before their first use certificates are issued.
+    pub certificate_age: Duration,
     pub may_lose_power: bool,
     /// Whether each gateway keeps the positions of its last mutations in a file.
     pub records_acknowledgements: bool,
@@ -110,6 +113,15 @@ fn create_endpoint(credentials: Credentials) -> Result<Endpoint> {
     )?)
 }
 
+impl ClusterOptions {
+    /// Runs `issue` under a clock that is `certificate_age` behind.
+    fn backdate_certificates<T>(&self, issue: impl FnOnce() -> T) -> T {
+        let mut clock = HostClock::TRUE_TIME;
+        clock.step_wall_clock(-(self.certificate_age.as_nanos() as i64));
+        run_with_clock(clock, issue)
+    }
+}
+
 pub fn get_host_name(host: HostId) -> String {
     with_world(|world| world.hosts[host].name.clone())
 }
@@ -139,8 +151,8 @@ impl Cluster {
         let gateways = (0..options.gateway_count as usize)
             .map(|index| add_server(format!("gateway{index}"), REPLICA_COUNT + index))
             .collect();
-        let pki = TestCluster::new();
-        let credentials = pki.issue_credentials(Identity::Admin);
+        let pki = options.backdate_certificates(TestCluster::new);
+        let credentials = options.backdate_certificates(|| pki.issue_credentials(Identity::Admin));
         let catalog = processes.run_task(admin_host, async {
             Ok(CatalogClient::new(
                 create_endpoint(credentials)?,
@@ -254,7 +266,9 @@ impl Cluster {
     fn register_member(&mut self, host: HostId, identity: Identity) {
         let member = Member {
             identity,
-            credentials: self.pki.issue_credentials(identity),
+            credentials: self
+                .options
+                .backdate_certificates(|| self.pki.issue_credentials(identity)),
             catalog_addresses: list_catalog_addresses(),
             shutdown: CancellationToken::new(),
             main_task: None,
@@ -266,7 +280,9 @@ impl Cluster {
         self.members.insert(host, member);
         let offset = self.options.max_clock_skew.mul_f64(rand::random());
         with_world(|world| {
-            world.hosts[host].wall_clock_offset = offset;
+            world.hosts[host]
+                .clock
+                .step_wall_clock(offset.as_nanos() as i64);
             world.hosts[host].page_cache.is_enabled = self.options.may_lose_power;
         });
     }

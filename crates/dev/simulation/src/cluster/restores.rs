@@ -1,7 +1,7 @@
 //! Backups and restores of the catalog, and the state of its lease.
 
 use super::{Cluster, FIRST_OTHER_SITE};
-use crate::engine::{HostId, HostModel, get_address};
+use crate::engine::{HostId, HostModel, get_address, run_with_host_clock};
 use anyhow::{Result, bail};
 use coravel_catalog::{CatalogAdmin, RestoreOptions, restore_data_dir};
 use coravel_protocol::command::CatalogPosition;
@@ -56,7 +56,10 @@ impl Cluster {
             requires_placement: true,
             ..RestoreOptions::from_path(backup)
         };
-        restore_data_dir(&data_dir, CatalogHostId(host as u32), &addresses, &options)?;
+        let id = CatalogHostId(host as u32);
+        run_with_host_clock(host, || {
+            restore_data_dir(&data_dir, id, &addresses, &options)
+        })?;
         Ok(())
     }
 

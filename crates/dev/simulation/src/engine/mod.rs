@@ -1,5 +1,6 @@
-//! Hosts, links and one clock on a single thread. Nothing here knows the product's roles.
+//! Hosts, links and clocks on a single thread. Nothing here knows the product's roles.
 
+mod clock;
 mod files;
 mod link;
 mod logging;
@@ -10,9 +11,10 @@ mod remote;
 mod socket;
 mod world;
 
-pub use overrides::get_elapsed_time;
+pub use clock::HostClock;
+pub use overrides::{get_elapsed_time, get_true_unix_ms, run_with_clock};
 pub use processes::Processes;
-pub use remote::{spawn_remote_task, wake_process};
+pub use remote::{run_with_host_clock, spawn_remote_task, wake_process};
 pub use socket::get_address;
 pub use world::{HostId, HostModel, with_world};
 

@@ -2,6 +2,7 @@
 
 #![allow(unsafe_code)]
 
+use super::clock::HostClock;
 use libc::{c_int, c_uint, c_void};
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
 use std::cell::{Cell, RefCell};
@@ -17,7 +18,7 @@ const START_MONOTONIC_TIME: Duration = Duration::from_hours(24);
 thread_local! {
     /// `None` on every other thread.
     static ELAPSED_TIME: Cell<Option<Duration>> = const { Cell::new(None) };
-    static WALL_CLOCK_OFFSET: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static CURRENT_CLOCK: Cell<HostClock> = const { Cell::new(HostClock::TRUE_TIME) };
     static ENTROPY: RefCell<Option<SmallRng>> = const { RefCell::new(None) };
     static IDLE_WAKER: ManuallyDrop<Cell<Option<Waker>>> = const { ManuallyDrop::new(Cell::new(None)) };
     static IDLE_TIMEOUT_MS: Cell<Option<c_int>> = const { Cell::new(None) };
@@ -32,7 +33,7 @@ pub fn is_simulation_thread() -> bool {
     ELAPSED_TIME.get().is_some()
 }
 
-/// Returns the simulated time since the start.
+/// Returns the true simulated time since the start.
 pub fn get_elapsed_time() -> Duration {
     ELAPSED_TIME.get().expect("enable_overrides was called")
 }
@@ -42,8 +43,16 @@ pub fn set_elapsed_time(time: Duration) {
     ELAPSED_TIME.set(Some(time));
 }
 
-pub fn set_wall_clock_offset(offset: Duration) {
-    WALL_CLOCK_OFFSET.set(offset);
+pub fn get_true_unix_ms() -> i64 {
+    (START_UNIX_TIME + get_elapsed_time()).as_millis() as i64
+}
+
+/// Outside `action` and outside every process, the clocks show the true time.
+pub fn run_with_clock<T>(clock: HostClock, action: impl FnOnce() -> T) -> T {
+    let previous_clock = CURRENT_CLOCK.replace(clock);
+    let result = action();
+    CURRENT_CLOCK.set(previous_clock);
+    result
 }
 
 /// Runs the tasks of `runtime` until all wait. Returns the time until its next timer.
@@ -105,13 +114,17 @@ unsafe extern "C" fn clock_gettime(clock: libc::clockid_t, output: *mut libc::ti
         // SAFETY: the system call has the contract of the replaced function.
         return unsafe { libc::syscall(libc::SYS_clock_gettime, clock, output) } as c_int;
     };
-    let start_time = match clock {
+    let (start_time, error_ns) = match clock {
         libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE => {
-            START_UNIX_TIME + WALL_CLOCK_OFFSET.get()
+            (START_UNIX_TIME, CURRENT_CLOCK.get().get_wall_error_ns())
         }
-        _ => START_MONOTONIC_TIME,
+        _ => (
+            START_MONOTONIC_TIME,
+            CURRENT_CLOCK.get().get_monotonic_error_ns(),
+        ),
     };
-    let time = start_time + elapsed_time;
+    let true_ns = (start_time + elapsed_time).as_nanos() as u64;
+    let time = Duration::from_nanos(true_ns.saturating_add_signed(error_ns));
     let (tv_sec, tv_nsec) = (time.as_secs() as i64, time.subsec_nanos().into());
     // SAFETY: callers of `clock_gettime` pass a valid `output`.
     unsafe { output.write(libc::timespec { tv_sec, tv_nsec }) };

@@ -1,7 +1,8 @@
 //! One process per host. Each is an ordinary current-thread runtime on the calling thread.
 
 use super::files::{Writer, run_as_writer};
-use super::overrides::{get_elapsed_time, run_until_idle, set_elapsed_time, set_wall_clock_offset};
+use super::overrides::{get_elapsed_time, run_until_idle, set_elapsed_time};
+use super::remote::run_with_host_clock;
 use super::world::{HostId, HostModel, with_world};
 use anyhow::{Context, Result, bail};
 use coravel_runtime::simulator::BoxFuture;
@@ -40,9 +41,11 @@ impl Processes {
         task: impl Future<Output = T> + 'static,
     ) -> JoinHandle<T> {
         let runtime = self.0[host].runtime.get_or_insert_with(|| {
-            let runtime = Builder::new_current_thread()
-                .enable_all()
-                .build_local(Default::default());
+            let runtime = run_with_host_clock(host, || {
+                Builder::new_current_thread()
+                    .enable_all()
+                    .build_local(Default::default())
+            });
             runtime.expect("descriptors are available for a runtime")
         });
         with_world(|world| {
@@ -83,7 +86,10 @@ impl Processes {
     /// As SIGKILL: peers see their connections end.
     pub fn kill_process(&mut self, host: HostId) {
         with_world(|world| (world.current_host, world.hosts[host].is_crashing) = (host, true));
-        run_as_writer(Writer::KilledProcess, || self.0[host] = Process::default());
+        let drop_process = || self.0[host] = Process::default();
+        run_as_writer(Writer::KilledProcess, || {
+            run_with_host_clock(host, drop_process)
+        });
         drop(take_pending_tasks(host));
         with_world(|world| world.hosts[host].is_crashing = false);
     }
@@ -130,13 +136,14 @@ impl Processes {
         with_world(|world| {
             world.current_host = host;
             world.charge_cpu(0);
-            set_wall_clock_offset(world.hosts[host].wall_clock_offset);
         });
         for task in take_pending_tasks(host) {
             runtime.spawn_local(task);
         }
-        if let Some(timeout) = run_as_writer(Writer::Process(host), || run_until_idle(runtime)) {
+        let run_tasks = || run_with_host_clock(host, || run_until_idle(runtime));
+        if let Some(timeout) = run_as_writer(Writer::Process(host), run_tasks) {
             with_world(|world| {
+                let timeout = world.hosts[host].clock.convert_to_true_duration(timeout);
                 let time = (get_elapsed_time() + timeout).max(world.hosts[host].cpu_idle_time);
                 world.schedule_wakeup(host, time);
             });

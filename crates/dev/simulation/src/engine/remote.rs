@@ -1,11 +1,17 @@
 //! Calls from one simulated process into another, which take no time and cross no link.
 
+use super::overrides::run_with_clock;
 use super::world::{HostId, with_world};
 use tokio::sync::oneshot;
 
 /// Must follow every use of a channel whose other end is in the process of `host`.
 pub fn wake_process(host: HostId) {
     with_world(|world| world.wake_host(host));
+}
+
+/// Runs `action` as if it read the clocks of `host`. An `Instant` is valid only on its own host.
+pub fn run_with_host_clock<T>(host: HostId, action: impl FnOnce() -> T) -> T {
+    run_with_clock(with_world(|world| world.hosts[host].clock), action)
 }
 
 struct WakeOnDrop(HostId);

@@ -1,5 +1,6 @@
 //! The event queue, the hosts, and the models of their CPUs and file systems.
 
+use super::clock::HostClock;
 use super::files::PageCache;
 use super::link::{Direction, Link};
 use super::network::{Network, PipeId};
@@ -55,8 +56,7 @@ impl Default for HostModel {
 pub struct Host {
     pub name: String,
     pub model: HostModel,
-    /// How far the wall clock is ahead.
-    pub wall_clock_offset: Duration,
+    pub clock: HostClock,
     pub page_cache: PageCache,
     pub(super) listener: Option<mpsc::UnboundedSender<(Box<dyn SimulatedSocket>, SocketAddr)>>,
     /// Indexed by `Direction`.
@@ -134,7 +134,7 @@ impl World {
         self.hosts.push(Host {
             name,
             model,
-            wall_clock_offset: Duration::ZERO,
+            clock: HostClock::TRUE_TIME,
             page_cache: PageCache::default(),
             listener: None,
             links: Default::default(),

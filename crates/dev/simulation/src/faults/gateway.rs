@@ -6,7 +6,7 @@
 use super::PlantedBug;
 use crate::cluster::build_object_name;
 use crate::cluster::{BUCKET, SharedClient};
-use crate::engine::{HostId, spawn_remote_task, wake_process};
+use crate::engine::{HostId, run_with_host_clock, spawn_remote_task, wake_process};
 use bytes::Bytes;
 use coravel_client::{
     Client, ClientError, ETag, ErrorKind, ListRange, ObjectAttributes, ObjectInfo, ObjectName,
@@ -129,6 +129,10 @@ async fn commit_conditionally<T, F: Future<Output = coravel_client::Result<T>>>(
 }
 
 impl Gateway {
+    fn read_monotonic_clock(&self) -> Instant {
+        run_with_host_clock(self.host, Instant::now)
+    }
+
     pub(super) async fn send_request<
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
@@ -136,7 +140,8 @@ impl Gateway {
         &self,
         handle_request: impl FnOnce(Client) -> F,
     ) -> Result<T> {
-        self.send_request_with_body(Arc::new(Mutex::new(Instant::now())), handle_request)
+        let arrival_time = Arc::new(Mutex::new(self.read_monotonic_clock()));
+        self.send_request_with_body(arrival_time, handle_request)
             .await
     }
 
@@ -212,7 +217,8 @@ impl ObjectClient for Gateway {
         mut chunks: BoxStream<'static, Bytes>,
         condition: Option<Condition>,
     ) -> Result<()> {
-        let (name, arrival_time) = (build_object_name(key), Arc::new(Mutex::new(Instant::now())));
+        let name = build_object_name(key);
+        let arrival_time = Arc::new(Mutex::new(self.read_monotonic_clock()));
         let (sender, mut body) = mpsc::unbounded_channel::<Bytes>();
         let response = self.send_request_with_body(arrival_time.clone(), |client| async move {
             let writer = client.start_put(&name, size, &Default::default()).await;
@@ -227,7 +233,7 @@ impl ObjectClient for Gateway {
         });
         let send_body = async move {
             while let Some(chunk) = chunks.next().await {
-                *arrival_time.lock() = Instant::now();
+                *arrival_time.lock() = self.read_monotonic_clock();
                 _ = sender.send(chunk);
                 wake_process(self.host);
             }

@@ -1,5 +1,6 @@
 //! One seeded run: a cluster, the recorded workload, rounds of faults, and every check.
 
+mod clocks;
 mod erasure;
 mod gateway;
 mod injection;
@@ -39,6 +40,21 @@ pub struct SeedOptions {
     pub seed: u64,
     #[arg(long, default_value_t = 4)]
     rounds: usize,
+    #[command(flatten)]
+    features: Features,
+    /// Lets the seed choose among `--versions`, `--erasure`, `--sealed-names` and `--clocks`.
+    #[arg(long, conflicts_with = "Features")]
+    random_features: bool,
+    /// Adds a bug that the checks must detect.
+    #[arg(long)]
+    plant: Option<PlantedBug>,
+    /// Writes the history to this file, also if the run fails.
+    #[arg(long)]
+    history_file: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, Args, Serialize)]
+struct Features {
     /// Also runs a workload on versions and locks, which doubles the load.
     #[arg(long)]
     versions: bool,
@@ -48,12 +64,26 @@ pub struct SeedOptions {
     /// Gives the buckets of the workloads sealed names.
     #[arg(long)]
     sealed_names: bool,
-    /// Adds a bug that the checks must detect.
+    /// Adds rounds of clock faults, and compares dates, retentions and expiries with the true time.
     #[arg(long)]
-    plant: Option<PlantedBug>,
-    /// Writes the history to this file, also if the run fails.
-    #[arg(long)]
-    history_file: Option<PathBuf>,
+    clocks: bool,
+}
+
+impl SeedOptions {
+    fn choose_features(&self) -> Features {
+        if !self.random_features {
+            return self.features;
+        }
+        // A generator of its own, so that the same features as flags replay the run.
+        let [versions, erasure, sealed_names, clocks] =
+            SmallRng::seed_from_u64(!self.seed).random();
+        Features {
+            versions,
+            erasure,
+            sealed_names,
+            clocks,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -66,16 +96,21 @@ pub enum PlantedBug {
     NoCatalogSyncs,
     /// A gateway bypasses governance retention in every request. Needs `--versions`.
     BypassedLocks,
+    /// The gateways repeat each step of most catalog hosts' clocks. Needs `--clocks`.
+    SharedClockSteps,
 }
 
 #[derive(Debug, Serialize)]
 pub struct SeedReport {
     seed: u64,
+    features: Features,
     trace_hash: String,
     simulated_seconds: u64,
     verified_object_count: usize,
     verified_version_count: usize,
     verified_confirmation_count: usize,
+    #[serde(flatten)]
+    clock_summary: Option<clocks::ClockSummary>,
     #[serde(flatten)]
     summary: Summary,
 }
@@ -86,6 +121,7 @@ struct Run {
     workload: Arc<Workload<Gateway>>,
     version_workload: Option<Arc<VersionWorkload<Gateway>>>,
     erasure_record: Option<Rc<RefCell<erasure::ErasureRecord>>>,
+    clock_run: Option<clocks::ClockRun>,
     random: SmallRng,
     /// Nodes that need a scrub.
     corrupt_hosts: Vec<HostId>,
@@ -98,9 +134,13 @@ pub fn run_seed(options: &SeedOptions) -> Result<SeedReport> {
     let verified_confirmation_count = run.verify_erasures()?;
     // A write that is in flight must be in the history, also after an error.
     let (workload, version_workload) = (run.workload.clone(), run.version_workload.clone());
+    let clock_workload = run.get_clock_workload();
     let stop_result = run.run_user_task(async move {
         workload.stop_clients().await;
         if let Some(workload) = version_workload {
+            *workload.stop_flag.write().await = true;
+        }
+        if let Some(workload) = clock_workload {
             *workload.stop_flag.write().await = true;
         }
         Ok(())
@@ -121,10 +161,15 @@ pub fn run_seed(options: &SeedOptions) -> Result<SeedReport> {
         "{}\nrun: {result:?}",
         violations.join("\n")
     );
+    let verified_object_count = result?;
+    let verified_version_count = run.verify_all_versions()?;
+    run.verify_clock_promises()?;
     Ok(SeedReport {
         seed: options.seed,
-        verified_object_count: result?,
-        verified_version_count: run.verify_all_versions()?,
+        features: options.choose_features(),
+        verified_object_count,
+        verified_version_count,
+        clock_summary: run.clock_run.take().map(|clock_run| clock_run.summary),
         verified_confirmation_count,
         trace_hash: with_world(|world| world.get_trace_hash()),
         simulated_seconds: get_elapsed_time().as_secs(),
@@ -136,7 +181,11 @@ impl Run {
     fn start(options: &SeedOptions) -> Result<Self> {
         let mut random = SmallRng::seed_from_u64(options.seed);
         let mut cluster_options = choose_cluster_options(&mut random);
-        cluster_options.seals_names = options.sealed_names;
+        let features = options.choose_features();
+        cluster_options.seals_names = features.sealed_names;
+        if features.clocks {
+            cluster_options.certificate_age = clocks::CERTIFICATE_AGE;
+        }
         let mut cluster = Cluster::start(cluster_options)?;
         let unsynced_hosts = match options.plant {
             Some(PlantedBug::NoNodeSyncs) => cluster.list_nodes(),
@@ -170,14 +219,18 @@ impl Run {
             workload,
             version_workload: None,
             erasure_record: None,
+            clock_run: None,
             random,
             corrupt_hosts: Vec::new(),
         };
-        if options.versions {
-            run.start_version_workload(gateways, options.seed)?;
+        if features.versions {
+            run.start_version_workload(gateways.clone(), options.seed)?;
         }
-        if options.erasure {
+        if features.erasure {
             run.enable_erasures()?;
+        }
+        if features.clocks {
+            run.start_clock_workload(gateways, options.plant)?;
         }
         Ok(run)
     }
@@ -200,12 +253,11 @@ impl Run {
     fn run_rounds(&mut self, round_count: usize) -> Result<()> {
         for _ in 0..round_count {
             self.cluster.processes.advance_time(CALM_DURATION);
+            self.run_clock_round()?;
             let leader = self.wait_for_catalog_voters()?;
             let faults = generate_round(&self.cluster, leader, &mut self.random);
             self.run_erasures_and_faults(&faults)?;
-            let is_storage_loss =
-                |fault: &Fault| fault.kind.destroys_data() && fault.hosts[0] >= REPLICA_COUNT;
-            if !faults.iter().any(is_storage_loss) {
+            if !faults.iter().any(Fault::is_storage_loss) {
                 continue;
             }
             // The rebuild has just begun, so these faults strike it.
@@ -265,9 +317,18 @@ impl Run {
     /// Waits for full redundancy, then checks that the status was accurate.
     fn restore_redundancy(&mut self) -> Result<()> {
         // Under a stream of writes, some sixth projection is always in transit.
+        self.run_without_workloads(Self::verify_write_once_objects)
+    }
+
+    /// Runs `action` once the operations in flight have ended, and starts no other meanwhile.
+    fn run_without_workloads(
+        &mut self,
+        action: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
         let (workload, (sender, receiver)) =
             (self.workload.clone(), tokio::sync::oneshot::channel());
         let version_workload = self.version_workload.clone();
+        let clock_workload = self.get_clock_workload();
         let suspension = self
             .cluster
             .processes
@@ -277,11 +338,15 @@ impl Run {
                     Some(workload) => Some(workload.stop_flag.write().await),
                     None => None,
                 };
+                let _clock_guard = match &clock_workload {
+                    Some(workload) => Some(workload.stop_flag.write().await),
+                    None => None,
+                };
                 _ = sender.send(());
                 std::future::pending::<()>().await;
             });
         self.run_user_task(async { Ok(receiver.await?) })?;
-        let result = self.verify_write_once_objects();
+        let result = action(self);
         suspension.abort();
         wake_process(self.cluster.admin_host);
         result

@@ -59,6 +59,12 @@ pub struct Fault {
     pub end_time: Duration,
 }
 
+impl Fault {
+    pub fn is_storage_loss(&self) -> bool {
+        self.kind.destroys_data() && self.hosts[0] >= REPLICA_COUNT
+    }
+}
+
 impl FaultKind {
     pub fn destroys_data(self) -> bool {
         matches!(

@@ -36,6 +36,7 @@ pub fn choose_cluster_options(random: &mut SmallRng) -> ClusterOptions {
         group_count: choose_one(&[4, 16]) as u32,
         round_trips: [max_round_trip / 4, max_round_trip],
         max_clock_skew: Duration::from_secs(choose_one(&[0, 20])),
+        certificate_age: Duration::ZERO,
         seed: random.random(),
         may_lose_power: true,
         records_acknowledgements: false,

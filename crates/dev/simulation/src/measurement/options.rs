@@ -118,6 +118,7 @@ impl MeasureOptions {
                 self.max_round_trip.max(self.min_round_trip),
             ],
             max_clock_skew: Duration::ZERO,
+            certificate_age: Duration::ZERO,
             may_lose_power: false,
             records_acknowledgements: false,
             seals_names: false,
