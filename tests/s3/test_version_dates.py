@@ -8,7 +8,7 @@ import pytest
 
 from clients import run_mc, run_rclone, run_s3api
 from cluster import expect_error, start_cluster, wait_until
-from samples import put_version, read_object, read_time
+from samples import put_version, read_object, read_time, set_versioning
 from test_status_after_restore import restore_catalog
 
 
@@ -103,12 +103,15 @@ def wait_for_later_second(date):
     wait_until(lambda: datetime.now(UTC) > date + timedelta(seconds=1.3), "the next second")
 
 
-def test_listed_date_of_an_undeleted_version_satisfies_its_deletion(s3, versioned_bucket):
-    name = {"Bucket": versioned_bucket, "Key": "k"}
-    version_id = put_version(s3, versioned_bucket, "k")
+@pytest.mark.parametrize("status", ["Enabled", "Suspended"])
+def test_listed_date_of_an_undeleted_version_satisfies_its_deletion(s3, bucket, status):
+    name = {"Bucket": bucket, "Key": "k"}
+    set_versioning(s3, bucket, status)
+    version_id = put_version(s3, bucket, "k")
+    set_versioning(s3, bucket)
     wait_for_later_second(s3.head_object(**name)["LastModified"])
     s3.delete_object(**name, VersionId=s3.delete_object(**name)["VersionId"])
-    date = s3.list_object_versions(Bucket=versioned_bucket)["Versions"][0]["LastModified"]
+    date = s3.list_object_versions(Bucket=bucket)["Versions"][0]["LastModified"]
     with expect_error("PreconditionFailed"):
         s3.delete_object(**name, IfMatchLastModifiedTime=date)
     s3.delete_object(**name, VersionId=version_id, IfMatchLastModifiedTime=date)

@@ -38,6 +38,8 @@ pub(super) struct KeyChange<'a> {
     pub last_times: Option<VersionTimes>,
     /// The date of `latest`, if a new version must have a later one.
     pub latest_unix_ms: Option<u64>,
+    /// As in `ApplyRules`.
+    pub keeps_shared_null_dates: bool,
     /// The stamp of the tags that a replacement under `Unmodified` carries over.
     kept_tags_start: Option<CommitIndex>,
     dates: KeyDates,
@@ -265,6 +267,7 @@ impl ApplyTransaction {
                 .map(|latest| latest.summary.get_date_unix_ms()),
             latest,
             discards_latest: false,
+            keeps_shared_null_dates: rules.keeps_shared_null_dates,
             is_overtaken,
             last_times: last_times.filter(|_| rules.compares_version_dates),
         })

@@ -71,6 +71,8 @@ pub(super) struct ApplyRules {
     pub keeps_removals_of_unknown_segments: bool,
     /// In a bucket with versioning, a version is dated a millisecond or more after its predecessor.
     pub separates_version_dates: bool,
+    /// A null version that becomes current again still reports that the date of its write is shared.
+    pub keeps_shared_null_dates: bool,
     /// The position of a promoted version stays after its removal, while its key has a version.
     pub keeps_removed_positions: bool,
     /// A branch and a replaced bucket store the last date that a vanished version may share.
@@ -127,6 +129,7 @@ impl ApplyRules {
             keeps_dead_rows_of_expired_leases: level >= FeatureLevel::GUARDED_ERASURE,
             keeps_removals_of_unknown_segments: level >= FeatureLevel::GUARDED_ERASURE,
             separates_version_dates: level >= FeatureLevel::GUARDED_ERASURE,
+            keeps_shared_null_dates: level >= FeatureLevel::GUARDED_ERASURE,
             keeps_removed_positions: level >= FeatureLevel::GUARDED_ERASURE,
             records_shared_seconds: level >= FeatureLevel::GUARDED_ERASURE,
             orders_bucket_successors: level >= FeatureLevel::GUARDED_ERASURE,

@@ -94,11 +94,13 @@ impl ObjectRecord {
     /// With its former date, a date condition would take it for that version.
     pub(super) fn renew_version(mut self, request: &Request, change: &KeyChange) -> Self {
         self.edit_fields().is_latest = true;
+        // A deletion can name the null version by the date of its write, which no ID supports.
+        let keeps_flag = change.keeps_shared_null_dates && self.get_name() == VersionName::Null;
         Self {
             summary: change.date_version(request, &self.summary),
             order: change.order,
             is_date_weak: None,
-            is_date_shared: None,
+            is_date_shared: self.is_date_shared.filter(|_| keeps_flag),
             date_before_tags: None,
             ..self
         }

@@ -5,7 +5,7 @@ use crate::harness::*;
 use crate::names::ID;
 use crate::version_harness::*;
 use coravel_catalog_state::InternalCommand;
-use coravel_protocol::command::Operation;
+use coravel_protocol::command::{Operation, Precondition};
 use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::query::{LookupObject, SealedQuery, TypedQuery};
 use coravel_types::{FeatureLevel, GatewayId, HospitalId};
@@ -128,5 +128,22 @@ fn second_of_a_replacement_is_shared_unless_all_buckets_were_plain() {
         catalog.put_version("b");
         let flags = ["a", "b"].map(|key| catalog.get_ambiguity(key).0);
         assert_eq!(flags, [forms.contains(&true), false], "forms={forms:?}");
+    }
+}
+
+#[test]
+fn undeleted_null_version_keeps_the_shared_second_of_its_write() {
+    for write_count in [1, 2] {
+        let mut catalog = VersionHarness::with_level(FeatureLevel::GUARDED_ERASURE);
+        for _ in 0..write_count {
+            catalog.put_version("a");
+        }
+        catalog.set_versioning(true).unwrap();
+        catalog.advance_clocks(5000);
+        let marker = catalog.apply_operation(build_delete("a", Precondition::None));
+        catalog
+            .remove_version(marker.unwrap().name.unwrap(), false)
+            .unwrap();
+        assert_eq!(catalog.get_ambiguity("a").0, write_count == 2);
     }
 }

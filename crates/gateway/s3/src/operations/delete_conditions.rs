@@ -28,10 +28,10 @@ impl DeleteConditions {
         let has_id = matches!(version, Some(VersionName::Unique { .. }));
         // A date that the key's previous version had too does not identify this one.
         let is_identified = has_id || object.get_date_strength() == DateStrength::Unique;
-        // ListObjectVersions shows the date of the write, which only an ID ties to this version.
+        // ListObjectVersions shows the date of the write, beside a version ID.
         let dates = [
             Some(info.modified_unix_ms),
-            has_id.then(|| object.get_written_unix_ms()),
+            version.map(|_| object.get_written_unix_ms()),
         ];
         let has_date = |time: &Timestamp| {
             let mut dates = dates.into_iter().flatten();
