@@ -6,6 +6,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 
+import pytest
+
 from cluster import expect_error, start_cluster, wait_until
 from test_clock_skew import add_faketime, parse_date_header, replace_text, requires_faketime
 from test_queued_writes import create_earlier_client
@@ -100,3 +102,18 @@ def test_corrected_clock_step_ends_no_lock(tmp_path):
         response = client.put_object(**name, ObjectLockMode="COMPLIANCE", ObjectLockRetainUntilDate=until)
         with expect_error("AccessDenied"):
             client.delete_object(**name, VersionId=response["VersionId"])
+
+
+@pytest.mark.xfail(reason="known issue", raises=AssertionError, strict=False)
+def test_restore_to_a_real_time_after_a_corrected_clock_step(tmp_path):
+    with start_cluster("--gateways", 2) as cluster:
+        client, clock_file, name = cluster.create_client(), tmp_path / "clock", {"Bucket": "locked", "Key": "report"}
+        client.create_bucket(Bucket="locked", ObjectLockEnabledForBucket=True)
+        client.put_object(**name, Body=b"draft")
+        restart_with_clock_file(cluster, clock_file)
+        step_clocks_and_correct(cluster, clock_file, "/locked/other")
+        client.put_object(**name, Body=b"final")
+        restore_time = datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+        client.put_object(**name, Body=b"overwritten")
+        cluster.run_gateway_command("object", "restore", "s3://locked/report", "--to", restore_time)
+        assert client.get_object(**name)["Body"].read() == b"final"
