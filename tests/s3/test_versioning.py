@@ -163,7 +163,8 @@ def test_batch_reports_an_invalid_version_id_and_deletes_the_other_entries(clust
     assert list_versions(s3, bucket, "DeleteMarkers") == [("marked", response["Deleted"][1]["DeleteMarkerVersionId"])]
     records = {record["operation"]: record for record in cluster.read_audit_records() if record["bucket"] == bucket}
     assert records["PutObject"]["version_id"] == version_id
-    assert records["DeleteObjects"]["version_ids"] == [version_id, None]
+    assert records["DeleteObjects"]["version_ids"] == [version_id, "other.id", None]
+    assert records["DeleteObjects"]["locked_indexes"] == [1]
 
 
 def test_version_that_is_current_again_satisfies_no_condition_on_its_successor(cluster, s3, versioned_bucket):
