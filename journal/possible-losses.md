@@ -20,6 +20,10 @@ parts, the end of grace periods, trimming, erasures, lifecycle rules and the mon
 confirmed. `get_default_verdict` is the verdict of a segment without a row. Verdicts return it, an erasure covers a segment for which it is `Unknown`, and a dead row is trimmed
 only if it is `Dead`. So the three cannot disagree. The older levels' flags still select which reasons count, because their logs must replay.
 
+A discarded part has a row, and its completion may have been lost under any lease of its hospital. The first version left such parts `Retained`. Model testers then erased the parts
+of a lost COMPLIANCE object, and found receipts that waited without end for a grace period. So they get the row `Unknown`. If the reports show no loss, it becomes dead when
+its grace period ends ([bug 1243](bugs/bug-1243-unconfirmed-parts.md)).
+
 ## Options
 
 | Option | Result |

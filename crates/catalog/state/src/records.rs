@@ -498,11 +498,15 @@ pub(crate) enum SegmentRecord {
     /// `Retained`, with the bytes that it adds to its hospital's usage. From feature level 8.
     #[n(230)]
     Charged(#[n(0)] u64),
+    /// A discarded part of an upload whose completion may be lost. From feature level 10. It is in
+    /// the grace queue while a gateway's report can still show otherwise.
+    #[n(460)]
+    Unknown,
 }
 
 impl SegmentRecord {
     pub fn is_retained(&self) -> bool {
-        matches!(self, Self::Retained | Self::Charged(_))
+        matches!(self, Self::Retained | Self::Charged(_) | Self::Unknown)
     }
 }
 

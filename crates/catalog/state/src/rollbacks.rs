@@ -210,6 +210,31 @@ impl Tables {
         }))
     }
 
+    /// Returns the hospitals of which an unrevoked gateway has made no complete report since the last
+    /// election. Requires `CONFIRMATION_LEVEL`.
+    pub(crate) fn list_unconfirmed_hospitals(
+        &self,
+        state: &CachedState,
+    ) -> StateResult<Vec<HospitalId>> {
+        let history = ElectionHistory::read_tables(self, state)?;
+        let all_indexes = || CommitIndex(0)..CommitIndex(u64::MAX);
+        let mut gateways = self.list_gateways(&state.map)?;
+        gateways.retain(|&gateway| history.find_unconfirmed(gateway, all_indexes()).is_some());
+        Ok(gateways.iter().map(|gateway| gateway.hospital).collect())
+    }
+
+    /// Returns whether `lease` precedes its hospital's entry in the result of
+    /// `find_unconfirmed_elections`. That election may have lost the completion of its parts.
+    pub(crate) fn precedes_election(
+        &self,
+        lease: LeaseNumber,
+        elections: &BTreeMap<HospitalId, CommitIndex>,
+    ) -> StateResult<bool> {
+        let record = self.get_required(LEASES, &Key::from_integer(lease.0))?;
+        let election = elections.get(&record.gateway.hospital);
+        Ok(election.is_some_and(|index| lease.0 < index.0))
+    }
+
     /// Returns each hospital's last election whose rollback one of its gateways may yet report. For
     /// `unconfirmed_hospitals` that is the last of all, because a rollback can also lose the opening
     /// of a lease.

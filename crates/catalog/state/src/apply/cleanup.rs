@@ -110,13 +110,8 @@ impl ApplyTransaction {
                     continue;
                 }
             }
-            let awaits_report = || -> StateResult<bool> {
-                let lease = self
-                    .tables
-                    .get_required(LEASES, &Key::from_integer(segment.lease.0))?;
-                let election = elections.get(&lease.gateway.hospital);
-                Ok(election.is_some_and(|index| segment.lease.0 < index.0))
-            };
+            let awaits_report =
+                is_part && self.tables.precedes_election(segment.lease, &elections)?;
             let is_lost = || -> StateResult<bool> {
                 let loss = self.tables.find_possible_loss(&self.state, segment.lease)?;
                 // A restore removes the rollback reports, and the leases that show which may follow.
@@ -125,11 +120,11 @@ impl ApplyTransaction {
                     || (loss == Some(PossibleLoss::Restore) && counts_restore))
             };
             if is_part && is_lost()? {
-                self.count_released_segment(segment)?;
-                self.tables.remove(SEGMENTS, &Key::for_segment(segment))?;
-            } else if (is_part && awaits_report()?)
-                || self.may_have_lost_segment_lock(segment.lease)?
-            {
+                self.keep_part_for_salvage(segment)?;
+            } else if awaits_report || self.may_have_lost_segment_lock(segment.lease)? {
+                if awaits_report && self.get_rules().marks_unknown_parts {
+                    self.mark_unknown_part(segment)?;
+                }
                 let queue_key = Key::from_integer(self.unix_ms).add_bytes(key.as_bytes());
                 self.tables.insert(GRACE_QUEUE, &queue_key, &())?;
                 if self.tables.find_last_unlisted_time()? >= Some(entry.unix_ms) {

@@ -69,6 +69,9 @@ pub(super) struct ApplyRules {
     pub keeps_dead_rows_of_expired_leases: bool,
     /// A removal is not trimmed while nodes keep one of its segments for salvage.
     pub keeps_removals_of_unknown_segments: bool,
+    /// A discarded part whose completion may be lost has `SegmentRecord::Unknown` if it would
+    /// otherwise count as retained.
+    pub marks_unknown_parts: bool,
     /// In a bucket with versioning, a version is dated a millisecond or more after its predecessor.
     pub separates_version_dates: bool,
     /// A null version that becomes current again still reports that the date of its write is shared.
@@ -128,6 +131,7 @@ impl ApplyRules {
             dates_expired_leases: level >= FeatureLevel::GUARDED_ERASURE,
             keeps_dead_rows_of_expired_leases: level >= FeatureLevel::GUARDED_ERASURE,
             keeps_removals_of_unknown_segments: level >= FeatureLevel::GUARDED_ERASURE,
+            marks_unknown_parts: level >= FeatureLevel::GUARDED_ERASURE,
             separates_version_dates: level >= FeatureLevel::GUARDED_ERASURE,
             keeps_shared_null_dates: level >= FeatureLevel::GUARDED_ERASURE,
             keeps_removed_positions: level >= FeatureLevel::GUARDED_ERASURE,

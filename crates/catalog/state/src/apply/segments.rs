@@ -13,6 +13,7 @@ use crate::rollbacks::PossibleLoss;
 use crate::tables::{GRACE_QUEUE, GROUP_INDEX, MARKERS, SEGMENTS, SUPERSEDE_QUEUE};
 use crate::validation::build_denial;
 use coravel_protocol::command::{Acknowledgement, Refusal, StoredManifest};
+use coravel_protocol::query::Verdict;
 use coravel_types::{
     Assignment, CommitIndex, GroupId, Identity, ManifestSegment, NodeId, SegmentId, Slot, SlotSet,
     WRITE_QUORUM,
@@ -230,6 +231,9 @@ impl ApplyTransaction {
                 self.start_grace_period(segment, suffix)?
             }
         }
+        if unnamed.is_upload && !unnamed.is_kept {
+            self.mark_unconfirmed_parts(&unnamed.segments)?;
+        }
         Ok(())
     }
 
@@ -248,16 +252,64 @@ impl ApplyTransaction {
     /// to an object whose completion was lost, so it becomes unknown instead, and nodes keep it for
     /// salvage (I13).
     pub(super) fn discard_part_segments(&mut self, segments: &[SegmentKey]) -> StateResult<()> {
+        let mut retained = Vec::new();
         for &segment in segments {
             if self.may_have_lost_completion(segment.lease)? {
                 self.make_segment_unknown(segment)?;
             } else if self.get_rules().flags_discarded_parts {
                 self.start_grace_period(segment, PART_SUFFIX)?;
+                retained.push(segment);
             } else {
                 self.supersede_segments(&[segment])?;
             }
         }
+        self.mark_unconfirmed_parts(&retained)
+    }
+
+    /// Call it when parts have started their grace period. An erasure must not take those for
+    /// deleted whose completion a gateway may yet report as lost.
+    fn mark_unconfirmed_parts(&mut self, segments: &[SegmentKey]) -> StateResult<()> {
+        if segments.is_empty() || !self.get_rules().marks_unknown_parts {
+            return Ok(());
+        }
+        let hospitals = self.tables.list_unconfirmed_hospitals(&self.state)?;
+        let elections = self
+            .tables
+            .find_unconfirmed_elections(&self.state, &hospitals)?;
+        for run in segments.chunk_by(|left, right| left.lease == right.lease) {
+            // A report may have arrived while the parts were in `SUPERSEDE_QUEUE`.
+            if self.tables.precedes_election(run[0].lease, &elections)?
+                || self.may_have_lost_completion(run[0].lease)?
+            {
+                run.iter()
+                    .try_for_each(|&segment| self.mark_unknown_part(segment))?;
+            }
+        }
         Ok(())
+    }
+
+    pub(super) fn mark_unknown_part(&mut self, segment: SegmentKey) -> StateResult<()> {
+        self.count_released_segment(segment)?;
+        self.tables.insert(
+            SEGMENTS,
+            &Key::for_segment(segment),
+            &SegmentRecord::Unknown,
+        )
+    }
+
+    /// Makes a segment unknown whose lease precedes a known loss. Without a row it would count as
+    /// retained while that lease is open.
+    pub(super) fn keep_part_for_salvage(&mut self, segment: SegmentKey) -> StateResult<()> {
+        if self.get_rules().marks_unknown_parts
+            && self
+                .tables
+                .get_default_verdict(&self.state, segment.lease)?
+                != Verdict::Unknown
+        {
+            return self.mark_unknown_part(segment);
+        }
+        self.count_released_segment(segment)?;
+        self.tables.remove(SEGMENTS, &Key::for_segment(segment))
     }
 
     pub(super) fn may_have_lost_completion(&self, lease: LeaseNumber) -> StateResult<bool> {
@@ -271,7 +323,7 @@ impl ApplyTransaction {
 
     fn make_segment_unknown(&mut self, segment: SegmentKey) -> StateResult<()> {
         self.remove_live_segment(segment)?;
-        self.tables.remove(SEGMENTS, &Key::for_segment(segment))
+        self.keep_part_for_salvage(segment)
     }
 
     /// Removes `segment` from its group's index and from the totals.

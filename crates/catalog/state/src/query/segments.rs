@@ -50,6 +50,7 @@ impl View {
             Some(SegmentRecord::Live(record)) => Verdict::Live(record.to_live_segment(id)),
             Some(SegmentRecord::Retained | SegmentRecord::Charged(_)) => Verdict::Retained,
             Some(SegmentRecord::Dead) => Verdict::Dead,
+            Some(SegmentRecord::Unknown) => Verdict::Unknown,
             None => self.tables.get_default_verdict(&self.state, key.lease)?,
         })
     }

@@ -154,3 +154,51 @@ fn renewal_does_not_reopen_a_lease_that_a_rollback_has_lost() {
     harness.close_lease(&harness.writer);
     assert_eq!(harness.get_verdict(segment), Verdict::Unknown);
 }
+
+/// Returns a part and its abort, beside an open lease of `STOPPED_GATEWAY`. `from_harness` elects a leader.
+fn put_part_before_election() -> (Harness, SegmentId, Operation) {
+    let mut harness = Harness::with_level(FeatureLevel::STRICT_RESTORE);
+    harness.catalog.open_lease(STOPPED_GATEWAY);
+    let (upload, part) = (UploadId([1; 16]), (1, harness.build_object(&[0])));
+    for operation in [
+        build_create_upload("a", upload),
+        build_put_part("a", upload, &part),
+    ] {
+        harness.mutate_now(operation).unwrap();
+    }
+    let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::GUARDED_ERASURE);
+    harness.apply_internal(command).unwrap();
+    let name = build_name("a");
+    (
+        harness,
+        get_first_segment(&part.1),
+        Operation::AbortUpload { name, upload },
+    )
+}
+
+#[test]
+fn discarded_part_is_unknown_until_every_gateway_has_confirmed_the_election() {
+    let (harness, segment, abort) = put_part_before_election();
+    let mut catalog = VersionHarness::from_harness(harness);
+    catalog.apply_operation(abort).unwrap();
+    catalog.check_verdicts(&[segment], Verdict::Unknown);
+    catalog.run_cleanup(2 * DAY_MS);
+    catalog.check_verdicts(&[segment], Verdict::Unknown);
+    confirm_history(&catalog.harness, 1);
+    catalog.run_cleanup(2 * DAY_MS);
+    catalog.check_verdicts(&[segment], Verdict::Dead);
+}
+
+#[test]
+fn discarded_part_of_an_open_lease_from_before_a_rollback_is_unknown() {
+    let (harness, segment, abort) = put_part_before_election();
+    let mut catalog = VersionHarness::from_harness(harness);
+    let report = InternalCommand::RecordRollback(STOPPED_GATEWAY);
+    catalog.harness.apply_internal(report).unwrap();
+    catalog.apply_operation(abort).unwrap();
+    catalog.check_verdicts(&[segment], Verdict::Unknown);
+    let erasure = catalog.submit_request(&[segment]);
+    catalog.approve_request(Identity::Admin, erasure).unwrap();
+    catalog.run_cleanup(0);
+    catalog.check_verdicts(&[segment], Verdict::Dead);
+}
