@@ -13,3 +13,6 @@ while one of its segments is unknown.
 `later_sweep_replaces_the_result_of_the_same_cause`.
 
 **Remaining.** A node tracks 32,768 uncommitted uploads. Further ones are listed only after its next sweep of all records, within 36 hours.
+
+**A wrong first fix** kept every removal whose segment had the verdict `Unknown`. After a restore that includes dead segments whose rows were trimmed, so a model tester found
+erased keys in the catalog for good. Only the row `Unknown` keeps a removal now (`restore_does_not_keep_the_removal_of_a_segment_whose_dead_row_is_trimmed`).

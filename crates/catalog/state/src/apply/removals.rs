@@ -6,7 +6,6 @@ use crate::keys::Key;
 use crate::records::{BucketNumber, BucketRecord, RemovalRecord, SegmentKey, SegmentRecord};
 use crate::tables::{KEY_PERIODS, LEASES, META, REMOVAL_QUEUE, REMOVALS, SEGMENTS, Table, Tables};
 use coravel_protocol::erasure::ERASURE_LEVEL;
-use coravel_protocol::query::Verdict;
 use coravel_types::HospitalId;
 
 /// The last time at which a grace period may have started without a row in `REMOVALS`.
@@ -159,17 +158,7 @@ impl ApplyTransaction {
         }
         for &segment in &record.segments {
             let row = self.tables.get(SEGMENTS, &Key::for_segment(segment))?;
-            let is_stored = match row {
-                // A discarded part that is kept for salvage. A node's list of those may precede it.
-                None if self.get_rules().keeps_removals_of_unknown_segments => {
-                    self.tables
-                        .get_default_verdict(&self.state, segment.lease)?
-                        == Verdict::Unknown
-                }
-                None | Some(SegmentRecord::Dead) => false,
-                Some(_) => true,
-            };
-            if is_stored {
+            if !matches!(row, None | Some(SegmentRecord::Dead)) {
                 return Ok(true);
             }
         }

@@ -67,10 +67,7 @@ pub(super) struct ApplyRules {
     pub dates_expired_leases: bool,
     /// The row of a dead segment is trimmed only if the segment is dead without it.
     pub keeps_dead_rows_of_expired_leases: bool,
-    /// A removal is not trimmed while nodes keep one of its segments for salvage.
-    pub keeps_removals_of_unknown_segments: bool,
-    /// A discarded part whose completion may be lost has `SegmentRecord::Unknown` if it would
-    /// otherwise count as retained.
+    /// A discarded part whose completion may be lost has `SegmentRecord::Unknown`.
     pub marks_unknown_parts: bool,
     /// In a bucket with versioning, a version is dated a millisecond or more after its predecessor.
     pub separates_version_dates: bool,
@@ -130,7 +127,6 @@ impl ApplyRules {
             fixes_maintenance_offset: level >= FeatureLevel::GUARDED_ERASURE,
             dates_expired_leases: level >= FeatureLevel::GUARDED_ERASURE,
             keeps_dead_rows_of_expired_leases: level >= FeatureLevel::GUARDED_ERASURE,
-            keeps_removals_of_unknown_segments: level >= FeatureLevel::GUARDED_ERASURE,
             marks_unknown_parts: level >= FeatureLevel::GUARDED_ERASURE,
             separates_version_dates: level >= FeatureLevel::GUARDED_ERASURE,
             keeps_shared_null_dates: level >= FeatureLevel::GUARDED_ERASURE,

@@ -13,7 +13,6 @@ use crate::rollbacks::PossibleLoss;
 use crate::tables::{GRACE_QUEUE, GROUP_INDEX, MARKERS, SEGMENTS, SUPERSEDE_QUEUE};
 use crate::validation::build_denial;
 use coravel_protocol::command::{Acknowledgement, Refusal, StoredManifest};
-use coravel_protocol::query::Verdict;
 use coravel_types::{
     Assignment, CommitIndex, GroupId, Identity, ManifestSegment, NodeId, SegmentId, Slot, SlotSet,
     WRITE_QUORUM,
@@ -297,15 +296,10 @@ impl ApplyTransaction {
         )
     }
 
-    /// Makes a segment unknown whose lease precedes a known loss. Without a row it would count as
-    /// retained while that lease is open.
+    /// Makes a segment unknown whose lease precedes a known loss. Without a row it counts as retained
+    /// while that lease is open, and its removal is trimmed.
     pub(super) fn keep_part_for_salvage(&mut self, segment: SegmentKey) -> StateResult<()> {
-        if self.get_rules().marks_unknown_parts
-            && self
-                .tables
-                .get_default_verdict(&self.state, segment.lease)?
-                != Verdict::Unknown
-        {
+        if self.get_rules().marks_unknown_parts {
             return self.mark_unknown_part(segment);
         }
         self.count_released_segment(segment)?;

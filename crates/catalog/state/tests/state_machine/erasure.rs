@@ -528,3 +528,19 @@ fn removal_of_a_part_that_is_kept_for_salvage_stays_until_its_erasure() {
     catalog.run_cleanup(10 * DAY_MS);
     assert_eq!(catalog.list_removed_segments("a"), []);
 }
+
+#[test]
+fn restore_does_not_keep_the_removal_of_a_segment_whose_dead_row_is_trimmed() {
+    let mut catalog = VersionHarness::with_level(FeatureLevel::GUARDED_ERASURE);
+    catalog.put_segments("a", 1);
+    catalog.delete_key("a");
+    catalog.harness.end_grace_periods(u64::MAX);
+    catalog.harness.rotate_lease();
+    catalog.harness.trim_tables();
+    catalog
+        .harness
+        .restore_backup(&catalog.harness.export_snapshot(), 7);
+    catalog.harness.writer = catalog.harness.catalog.open_lease(GATEWAY);
+    catalog.run_cleanup(10 * DAY_MS);
+    assert_eq!(catalog.list_removed_segments("a"), []);
+}
