@@ -3,7 +3,7 @@
 //! A fence subtracts an age on the gateway's clock from a time on the leader's. While NTP slews
 //! either, a long stall would otherwise raise the fence above later writes (I11).
 
-use coravel_protocol::ticket::TicketTime;
+use coravel_protocol::ticket::{FENCE_TOLERANCE, TicketTime};
 use std::collections::VecDeque;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -44,7 +44,8 @@ impl TicketTimes {
     /// Returns what to add to the age of a request, whose ticket of `time` has been received by
     /// `now`. It is zero if the clocks have run at one speed since a ticket before `arrived_at`.
     fn measure_drift(&self, arrived_at: Instant, time: TicketTime, now: Instant) -> Duration {
-        let max_drift = (now - arrived_at) / DRIFT_DIVISOR;
+        // A request that is not delayed keeps its ticket as its fence.
+        let max_drift = (now - arrived_at).saturating_sub(FENCE_TOLERANCE) / DRIFT_DIVISOR;
         let sample = self.0.iter().rfind(|sample| sample.0 <= arrived_at);
         sample.map_or(max_drift, |&(received_at, earlier_time)| {
             let catalog_elapsed = Duration::from_micros(time.0.saturating_sub(earlier_time.0));
@@ -61,7 +62,7 @@ mod tests {
     fn drift_is_the_lead_of_the_catalog_during_a_stall() {
         let start = Instant::now();
         let at_second = |second| start + Duration::from_secs(second);
-        for (rate_percent, expected_ms) in [(92, 0), (100, 0), (108, 1600), (200, 2000)] {
+        for (rate_percent, expected_ms) in [(92, 0), (100, 0), (108, 1600), (200, 1980)] {
             let get_time = |second| TicketTime::from_unix_ms(second * 10 * rate_percent);
             let mut times = TicketTimes::default();
             for second in [0, 10] {
@@ -78,7 +79,10 @@ mod tests {
     #[test]
     fn drift_is_the_maximum_without_an_earlier_ticket() {
         let (start, times) = (Instant::now(), TicketTimes::default());
-        let drift = times.measure_drift(start, TicketTime(0), start + Duration::from_secs(20));
-        assert_eq!(drift, Duration::from_secs(2));
+        for (age_ms, expected_ms) in [(200, 0), (20_200, 2000)] {
+            let now = start + Duration::from_millis(age_ms);
+            let drift = times.measure_drift(start, TicketTime(0), now);
+            assert_eq!(drift.as_millis(), expected_ms);
+        }
     }
 }
