@@ -1,22 +1,37 @@
 """The long tests of docs/known-issues.md, which scripts/test-long runs. Each is expected to fail."""
 
+import ctypes
+import fcntl
+import hashlib
 import os
 import re
+import shutil
 import signal
+import socket
+import struct
 import subprocess
 import time
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
 
-from cluster import BINARY, start_cluster, wait_until
+from cluster import BINARY, PREVIOUS_BINARY, is_running, run_command, start_cluster, wait_until
 from lifecycle_rules import SHORT_DAYS, put_rules, sum_metric
-from samples import list_versions, read_object, set_versioning
+from proxy import start_delay_proxy
+from raw_client import RawClient, encode_base64
+from samples import list_keys, list_versions, read_object, set_versioning
 from test_keyring import get_keyring_path, rotate_key
+from test_mixed_releases import install_binary
 from test_sealed_names import create_bucket
 
 MIB = 1 << 20
+CLONE_NEWNET = 0x40000000
+FS_IOC_SHUTDOWN, SHUTDOWN_WITHOUT_LOG_FLUSH = 0x8004587D, 2
+FIRST_GROUP_ID = 61000
+TWO_THREADS = ("--set", "runtime.foreground_thread_count=2", "--set", "runtime.background_thread_count=2")
 
 
 class KnownIssueError(Exception):
@@ -46,6 +61,83 @@ def put_objects(cluster, bucket, keys, body=b""):
     s3 = cluster.create_client(max_pool_connections=16)
     with ThreadPoolExecutor(16) as pool:
         list(pool.map(lambda key: s3.put_object(Bucket=bucket, Key=key, Body=body), keys))
+
+
+def put_long_delete_markers(cluster, bucket, batch_count):
+    """Each batch adds 1 MB to a scan of `bucket`."""
+    s3 = cluster.create_client()
+    set_versioning(s3, bucket)
+    for batch in range(batch_count):
+        objects = [{"Key": f"other/{batch}/{index}".ljust(1024, "x")} for index in range(1000)]
+        assert "Errors" not in s3.delete_objects(Bucket=bucket, Delete={"Objects": objects, "Quiet": True})
+
+
+def add_setting(process, table, line):
+    config = Path(process["config_file"])
+    text, header = config.read_text(), f"[{table}]\n"
+    config.write_text((text if header in text else text + header).replace(header, f"{header}{line}\n"))
+
+
+def require_root_programs(*names):
+    if os.geteuid() != 0:
+        pytest.skip("needs root")
+    for name in names:
+        if not shutil.which(name):
+            pytest.skip(f"needs {name}")
+
+
+@contextmanager
+def throttle_catalog_link(cluster, gateway, delay_s=0, bytes_per_second=None):
+    """Restart `gateway` with a proxy to each catalog replica."""
+    config = Path(gateway["config_file"])
+    with ExitStack() as proxies:
+        for replica in cluster.list_processes(role="catalog"):
+            address = proxies.enter_context(start_delay_proxy(replica["listen_address"], delay_s, bytes_per_second))
+            config.write_text(config.read_text().replace(f'"{replica["listen_address"]}"', f'"{address}"'))
+        if is_running(cluster.get_pid(gateway)):
+            cluster.stop_process(gateway, signal.SIGTERM)
+        cluster.start_process(gateway)
+        yield
+
+
+@contextmanager
+def enter_network_namespace():
+    """Move this thread, and the processes that it starts, to a new network namespace."""
+    libc = ctypes.CDLL(None)
+    with open("/proc/thread-self/ns/net") as original:
+        if libc.unshare(CLONE_NEWNET) != 0:
+            pytest.skip("needs network namespaces")
+        try:
+            run_command("ip", "link", "set", "lo", "up")
+            yield
+        finally:
+            assert libc.setns(original.fileno(), CLONE_NEWNET) == 0
+
+
+@contextmanager
+def mount_xfs(directory):
+    require_root_programs("mkfs.xfs")
+    if not Path("/dev/loop-control").exists():
+        pytest.skip("needs loop devices")
+    image, mount = directory / "image", directory / "mount"
+    mount.mkdir()
+    run_command("truncate", "-s", "320M", image)
+    run_command("mkfs.xfs", "-q", image)
+    run_command("mount", "-o", "loop", image, mount)
+    try:
+        yield mount
+    finally:
+        run_command("umount", mount)
+        image.unlink()
+
+
+@contextmanager
+def reserve_address():
+    """Yield an address on which only a server with SO_REUSEADDR can listen."""
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        yield f"127.0.0.1:{reservation.getsockname()[1]}"
 
 
 def test_keyring_from_before_a_rotation_opens_no_name_of_a_later_bucket():
@@ -115,3 +207,200 @@ def test_prefetch_fails_if_small_objects_do_not_fit():
         put_objects(cluster, bucket, [f"ct/{index}" for index in range(500)], os.urandom(10_000))
         result = run_program("cache", "prefetch", f"s3://{bucket}/ct/", "--config", config)
         check_outcome(result.returncode == 1, f"exit_status={result.returncode}")
+
+
+def test_gateway_starts_with_a_failed_cache_disk(tmp_path):
+    with mount_xfs(tmp_path) as mount, start_cluster("--set", "gateway.cache.disk_bytes=100000000") as cluster:
+        gateway = cluster.get_gateway()
+        add_setting(gateway, "gateway.cache", f'directory = "{mount}/cache"')
+        cluster.stop_process(gateway, signal.SIGTERM)
+        cluster.start_process(gateway)
+        # XFS does the same after an I/O error of its log. Every later access gets EIO.
+        with open(mount / "file", "wb") as file:
+            fcntl.ioctl(file, FS_IOC_SHUTDOWN, struct.pack("I", SHUTDOWN_WITHOUT_LOG_FLUSH))
+        cluster.stop_process(gateway, signal.SIGTERM)
+        cluster.spawn_process(gateway)
+        wait_until(lambda: cluster.is_ready(gateway) or not is_running(cluster.get_pid(gateway)), "readiness or exit")
+        check_outcome(cluster.is_ready(gateway), Path(gateway["log_file"]).read_text()[-200:])
+
+
+def test_changed_rules_apply_during_another_scan():
+    """The scan of the large bucket takes 80 s. The other's is due 20 s after the change."""
+    with start_cluster() as cluster:
+        s3, bucket, large_bucket = cluster.create_client(), cluster.create_bucket(), cluster.create_bucket()
+        set_versioning(s3, bucket)
+        s3.delete_object(Bucket=bucket, Key="k")
+        put_long_delete_markers(cluster, large_bucket, 40)
+        with throttle_catalog_link(cluster, cluster.get_gateway(), bytes_per_second=500_000):
+            put_rules(s3, large_bucket, {"Expiration": {"Days": 3000}})
+            wait_until(lambda: sum_metric(cluster, "scanned_entries_total"), "the start of the scan", 90)
+            put_rules(s3, bucket, {"Expiration": {"ExpiredObjectDeleteMarker": True}})
+            started_at = time.monotonic()
+            wait_until(lambda: time.sleep(1) or not list_versions(s3, bucket, "DeleteMarkers"), "the expiry", 240)
+            delay_s = time.monotonic() - started_at
+        check_outcome(delay_s < 45, f"the marker expired after {delay_s:.0f} s")
+
+
+def test_waiting_listings_do_not_block_other_reads():
+    """The gateway runs 64 reads per thread, and its scan takes 40 s."""
+    with start_cluster("--gateways", 2, *TWO_THREADS) as cluster:
+        cluster.stop_process(cluster.get_gateway(1))
+        bucket, sealed_bucket = cluster.create_bucket(), create_bucket(cluster.create_client())
+        put_objects(cluster, bucket, ["k"], b"report")
+        put_long_delete_markers(cluster, sealed_bucket, 22)
+        with throttle_catalog_link(cluster, cluster.get_gateway(1), 0, 750_000), ThreadPoolExecutor(150) as pool:
+            raw, outcomes = RawClient(cluster, 1), set()
+            listings = [pool.submit(raw.send_signed, "GET", f"/{sealed_bucket}?prefix={it}") for it in range(150)]
+            while not listings[0].done():
+                outcomes.add(raw.send_signed("GET", f"/{bucket}/k").outcome)
+                time.sleep(0.5)
+        assert outcomes
+        check_outcome(outcomes == {(200, None)}, f"outcomes={outcomes}")
+
+
+def test_sealed_bucket_is_listed_during_a_recursive_deletion():
+    """Several keys are deleted within each round trip of the listing's gateway."""
+    with start_cluster("--gateways", 2) as cluster:
+        s3, keys = cluster.create_client(), [f"2019/{index:04}" for index in range(1000)]
+        bucket = create_bucket(s3)
+        put_objects(cluster, bucket, [*keys, "2026/0"])
+        with throttle_catalog_link(cluster, cluster.get_gateway(1), 0.3), ThreadPoolExecutor(1) as pool:
+            raw, target = RawClient(cluster, 1), f"/{bucket}?delimiter=%2F"
+            assert b"2019/" in raw.send_signed("GET", target).body
+            deletions = [
+                pool.submit(lambda key: (s3.delete_object(Bucket=bucket, Key=key), time.sleep(0.02)), key)
+                for key in keys
+            ]
+            deletions[20].result()
+            response = raw.send_signed("GET", target)
+        assert b"2026/" in response.body, response.body
+        check_outcome(b"2019/" in response.body, f"no listing during the deletion: {response.body[-300:]}")
+
+
+def test_full_node_does_not_fetch_its_backlog():
+    with start_cluster(*TWO_THREADS) as cluster:
+        target, *helpers = cluster.list_processes(role="node")
+
+        def sum_sent_bytes():
+            texts = [urllib.request.urlopen(helper["metrics_url"], timeout=30).read().decode() for helper in helpers]
+            return sum(float(re.search(r"(?m)^coravel_repair_helper_sent_bytes_total (\S+)", it)[1]) for it in texts)
+
+        cluster.stop_process(target, signal.SIGTERM)
+        put_objects(cluster, cluster.create_bucket(), map(str, range(100)), os.urandom(4 * MIB))
+        add_setting(target, "node", f"capacity_bytes = {MIB}")
+        add_setting(target, "node.repair", f"max_bytes_per_second = {MIB}")
+        cluster.spawn_process(target)
+        wait_until(lambda: cluster.get_status()["repair_blocking_nodes"], "a full node", 90)
+        time.sleep(20)  # Excludes the first attempts.
+        start_bytes, started_at = sum_sent_bytes(), time.monotonic()
+        time.sleep(40)
+        # A chain has four links.
+        bytes_per_second = (sum_sent_bytes() - start_bytes) / 4 / (time.monotonic() - started_at)
+        check_outcome(bytes_per_second < 2 * MIB, f"bytes_per_second={bytes_per_second:.0f} on each link")
+
+
+def test_catalog_survives_an_inbound_block_of_two_replicas():
+    require_root_programs("ip", "nft", "setpriv")
+    with enter_network_namespace(), start_cluster(*TWO_THREADS) as cluster:
+        bucket, replicas = cluster.create_bucket(), cluster.list_processes(role="catalog")
+        for host, replica in enumerate(replicas):
+            # nft recognizes a replica's sockets by its group ID.
+            prefix = ["setpriv", f"--regid={FIRST_GROUP_ID + host}", "--clear-groups"]
+            cluster.stop_process(replica, signal.SIGTERM)
+            cluster.start_process(replica | {"command": prefix + replica["command"]})
+        put_objects(cluster, bucket, ["k"])
+        leader = cluster.get_status()["catalog"]["leader"]
+        hosts = [leader, (leader + 1) % 5]
+        group_ids = ", ".join(str(FIRST_GROUP_ID + host) for host in hosts)
+        ports = ", ".join(replicas[host]["listen_address"].split(":")[1] for host in hosts)
+        rules = f"type filter hook output priority 0; meta skgid {{ {group_ids} }} accept; tcp dport {{ {ports} }} drop"
+        run_command("nft", "-f", "-", input=f"table inet faults {{\nchain output {{\n{rules}\n}}\n}}\n")
+        raw = RawClient(cluster)
+        check_within_timeout(lambda: raw.send_signed("PUT", f"/{bucket}/k").status == 200, "a write", 60)
+
+
+def test_finalization_accounts_for_an_old_issuer():
+    """`upgrade finalize` must refuse, or the issuer must work, exit or become unready."""
+    if not Path(PREVIOUS_BINARY).exists():
+        pytest.skip("needs release 0.9.0, which `scripts/build-old-release 0.9` builds")
+    with start_cluster(binary=PREVIOUS_BINARY) as cluster, reserve_address() as address, reserve_address() as metrics:
+        root = cluster.directory / "issuer"
+        authority, request, answer = root / "authority", root / "request", root / "answer.pem"
+        root.mkdir()
+        run_command(PREVIOUS_BINARY, "certificate", "request", "--dir", authority, "--output", request)
+        cluster.run_admin_command("operator", "enrol", "new", "--request", request, "--output", answer)
+        run_command(PREVIOUS_BINARY, "certificate", "install", answer, "--dir", authority)
+        run_command(
+            *(PREVIOUS_BINARY, "issuer", "init", "--authority", authority, "--address", address, "--no-start"),
+            *("--catalog", ",".join(replica["listen_address"] for replica in cluster.list_processes(role="catalog"))),
+            *("--root", root, "--set", f"metrics_address={metrics}"),
+        )
+        command = [PREVIOUS_BINARY, "issuer", "--config", root / "etc/coravel/issuer.toml"]
+        issuer = {
+            "name": "issuer",
+            "command": command,
+            "log_file": root / "log",
+            "metrics_url": f"http://{metrics}/metrics",
+        }
+        cluster.start_process(issuer)
+
+        def join_machine(name):
+            machine = cluster.directory / name
+            (machine / "disk").mkdir(parents=True)
+            token = run_command(PREVIOUS_BINARY, "issuer", "token", "--root", root).strip()
+            options = ["--address", "127.0.0.1", "--root", machine, "--no-start", "--retry-for", "10s"]
+            return run_program("join", token, *options, "--disk", machine / "disk")
+
+        install_binary(cluster, cluster.list_processes(), BINARY)
+        result = join_machine("before")
+        assert result.returncode == 0, result.stderr
+        wait_until(lambda: cluster.get_status()["available_feature_level"] > 9, "the reports of all processes", 60)
+        result = run_program("upgrade", "finalize", "--config", cluster.description["admin_config"])
+        if result.returncode != 0:
+            assert "issuer" in result.stderr
+            return
+        time.sleep(15)
+        if cluster.is_ready(issuer):
+            result = join_machine("after")
+            check_outcome(result.returncode == 0 or not cluster.is_ready(issuer), result.stderr)
+
+
+def test_rules_apply_with_thousands_of_buckets():
+    rule = "<Status>Enabled</Status><Filter><Prefix></Prefix></Filter><Expiration><Days>1</Days></Expiration>"
+    body = f"<LifecycleConfiguration><Rule>{rule}</Rule></LifecycleConfiguration>".encode()
+    headers = {"content-md5": encode_base64(hashlib.md5(body).digest())}
+    with start_cluster("--gateways", 8, "--set", "gateway.lifecycle.test_day_duration=10s", *TWO_THREADS) as cluster:
+        clients, buckets = [RawClient(cluster, index) for index in range(8)], [f"b{it:062}" for it in range(8000)]
+
+        def put_resource(index, query, *arguments):
+            raw, target = clients[index % 8], f"/{buckets[index]}{query}"
+            wait_until(lambda: raw.send_signed("PUT", target, *arguments).status in (200, 409), target, 120)
+
+        with ThreadPoolExecutor(32) as pool:
+            list(pool.map(lambda index: put_resource(index, ""), range(8000)))
+            list(pool.map(lambda index: put_resource(index, "?lifecycle", headers, body), range(8000)))
+        s3 = cluster.create_client()
+        s3.put_object(Bucket=buckets[0], Key="k")
+        check_within_timeout(lambda: not list_keys(s3, buckets[0]), "the expiry", 60)
+
+
+def test_replacement_needs_space_for_small_stripes():
+    capacity_bytes = 10 * MIB
+    settings = ["--set=gateway.client.stripe_data_size=4096", f"--set=gateway.client.segment_size={4 * MIB}"]
+    with start_cluster(*settings) as cluster:
+        put_objects(cluster, cluster.create_bucket(), ["k"], os.urandom(32 * MIB))
+        run_command(BINARY, "dev", "add-operator", "--dir", cluster.directory, "--name", "new")
+        [successor] = cluster.list_processes(operator="new")
+        add_setting(successor, "node", f"capacity_bytes = {capacity_bytes}")
+        cluster.stop_process(successor, signal.SIGTERM)
+        cluster.spawn_process(successor)
+
+        def is_successor_too_small():
+            *_, old_node, new_node = cluster.get_status()["nodes"]
+            return 0 < (new_node["free_bytes"] or 0) <= capacity_bytes < (old_node["used_bytes"] or 0)
+
+        wait_until(is_successor_too_small, "the reports of both nodes", 60)
+        result = run_program(
+            "operator", "replace", "op5", "--with", "new", "--config", cluster.description["admin_config"]
+        )
+        check_outcome(result.returncode != 0, result.stdout)

@@ -74,14 +74,17 @@ class DelayHandler(socketserver.BaseRequestHandler):
         with contextlib.suppress(OSError):
             while data := upstream.recv(65536):
                 self.request.sendall(data)
+                if self.server.bytes_per_second:
+                    time.sleep(len(data) / self.server.bytes_per_second)
 
 
 @contextlib.contextmanager
-def start_delay_proxy(upstream_address: str, delay_s: float) -> Iterator[str]:
-    """Yield the address of a proxy that adds `delay_s` to each round trip."""
+def start_delay_proxy(upstream_address: str, delay_s: float, bytes_per_second: int | None = None) -> Iterator[str]:
+    """Yield the address of a proxy that adds `delay_s` to a round trip, and limits responses to `bytes_per_second`."""
     host, port = upstream_address.split(":")
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), DelayHandler) as proxy:
         proxy.upstream_address, proxy.delay_s, proxy.daemon_threads = (host, int(port)), delay_s, True
+        proxy.bytes_per_second = bytes_per_second
         threading.Thread(target=proxy.serve_forever, args=[0.02]).start()
         try:
             yield f"127.0.0.1:{proxy.server_address[1]}"
