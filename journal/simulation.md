@@ -87,6 +87,42 @@ The last 453 runs (408 distinct seeds, with the packed store and both fixes) all
 | Without a retained log, one wiped replica and two that stop for a second block the catalog: both need a snapshot, which needs a majority | 6 of 453 | The documented case of `confirm-disk`, which the simulated administrator now runs. With the default log it never occurred |
 | The verification's first request to a host that had lost power failed on a half-open connection | 3 of 24 | An error of the test, which now repeats a verification whose only finding is an unreachable node |
 
+## Clock faults
+
+Model testers found five ways in which wrong clocks lost data ([the catalog's time](catalog-time.md)), while 400 seeds passed. Each host
+had only a constant skew, all shared one monotonic clock, and no retention ever ended.
+
+| Decision | Reason |
+|---|---|
+| A host's clock is a function of the true time, in which events stay scheduled | A slew only converts a runtime's next timeout. Seed 1 without `--clocks` kept its trace hash |
+| The permitted errors come from the plan of faults, not from the catalog | A check that asks the date clock repeats the bug |
+| Periods last seconds, and certificates are 60 days old | A run cannot wait for days, but a step of 40 days must not end its connections |
+| Four of ten restarts have exactly two wrong clocks | With independent choices and one late start, 137 seeds missed the backdating |
+| A write follows a stalled one after 0.25 s | The history's check starts only at the client's timeout of 2 s |
+
+Seeds 1 to 150 with `--clocks --rounds 1` ran on 354425b0, with this change and 06f037fa applied. 43 fail. They are classed by their faults
+and their violation; no single fix was bisected.
+
+| Bug | Seeds |
+|---|---|
+| Most catalog clocks are or were ahead, and a retention ends early | 39, **43**, 47, 80, 81, 94, 104, 107, 135, 145; by a slew alone 7, 14, 116, 146, 147 |
+| Two slow clocks backdate versions after a restart | 24, 27, **37**, 50, 69, 103, 149. In all but 27 and 50 a version also expires early |
+| Versions from while most clocks were slow expire at the correction | **30**, 38, 45, 54, 89, 95, 106, 115, 133; by a slew 71, 72, 144 |
+| A restore on a fast host postdates versions, and a retention ends early | 6, **36**, 46, 66, 68, 105 |
+| After a slow leader's handover, a stalled write undoes a later one | **32**, 47 |
+| The same through a fence, under fast catalog hosts or slow gateways | 5, 14, 31, 147 |
+
+The bold ones run in CI. No seed found the backdating by **one** slow clock, which needs a leader that serves within a second of reading only
+three clocks. Real processes took two to five restarts for it, and few of these seeds have one slow clock and a restart.
+
+| Run on the new design | Result |
+|---|---|
+| 22 seeds of two rounds, before 0d4652c0 | One found a leader that started the dates by its own clock, 20 hours ahead; that commit fixes it. One was an error of the test, which timed its final lookups on a slewed gateway |
+| 51 runs of one round, and 62 seeds with `--random-features`, after 0d4652c0 | All pass |
+| Seeds 1001 to 1150 with `--random-features`, on d95a0e4c | All pass. 73 have clock faults, with 47,858 dates, 9,832 ends of retentions, 7,694 expiries and 1,101 stalled writes |
+
+A seed with random features takes 31 s of CPU on a loaded machine, so the 10,000 need about 86 core-hours. They have not been run.
+
 ## Why the batched rebuild was slow
 
 The first batched path restored 121 MB/s per node on 10 Gbit/s links, against 349 for the old one, and 11 MB/s of 0.3 MB objects at 150
