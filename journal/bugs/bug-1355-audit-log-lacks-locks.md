@@ -4,6 +4,6 @@
 
 **Cause.** A record had no field for a lock.
 
-**Fix.** `lock` has the values of a write's headers, a retention, a hold and a default retention.
+**Fix.** `lock` has the values of a write's headers, a retention, a hold and a default retention. A second tester found that the first fix omitted a bucket's own Object Lock.
 
 **Tests.** `test_audit_log_has_the_values_of_each_lock`.

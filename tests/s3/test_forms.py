@@ -88,6 +88,7 @@ def test_form_has_only_the_rights_of_its_access_key(cluster, s3, raw, bucket):
 def test_files_of_different_names_get_different_keys(s3, raw, bucket):
     form = s3.generate_presigned_post(bucket, "in/${filename}")["fields"]
     names = {'in/a "1"': r'filename="a \"1\""', 'in/a "2"': r'filename="a \"2\""', "in/ö": "filename*=utf-8''%C3%B6"}
+    names |= {"in/ü?.dcm": 'filename="=?utf-8?B?w7w/LmRjbQ==?="'}
     for name in names.values():
         assert post_form(raw, bucket, form, name=name).status == 204
     for name in ["size=4", 'filename=""', 'filename="ct/"']:

@@ -171,11 +171,12 @@ def test_audit_log_has_the_values_of_each_lock(cluster, s3, bucket):
     s3.put_object_lock_configuration(Bucket=bucket, ObjectLockConfiguration=configuration)
     date = {"retain-until-date": DATE.strftime("%Y-%m-%dT%H:%M:%S.000Z")}
     records = [record for record in cluster.read_audit_records() if record["bucket"] == bucket]
-    assert [record.get("lock") for record in records[1:]] == [
+    assert [record.get("lock") for record in records] == [
+        {"bucket": "Enabled"},
         {"mode": "GOVERNANCE"} | date,
         {"mode": "COMPLIANCE"} | date,
         {"legal-hold": "ON"},
-        {"mode": "GOVERNANCE", "years": "2"},
+        {"bucket": "Enabled", "mode": "GOVERNANCE", "years": "2"},
     ]
 
 

@@ -16,6 +16,9 @@ use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
+/// Bounds the lookups of a bucket that is replaced again and again.
+const MAX_FORM_READ_COUNT: usize = 4;
+
 /// A request is repeated each time that its bucket has been replaced by one of another form.
 pub(crate) const MAX_FORM_ATTEMPT_COUNT: usize = 4;
 /// Above the catalog's limit on a hospital's buckets, so only deleted buckets can exceed it.
@@ -121,18 +124,25 @@ impl Translator {
                 let bucket = bucket.into();
                 self.get_catalog().run_query(GetBucket { bucket })
             };
-            let mut entry = read_entry().await?;
-            // The response may precede the creation of the sealed bucket.
-            if self.record_bucket(&entry).is_err() {
-                entry = read_entry().await?;
-                self.record_bucket(&entry)?;
+            for _ in 0..MAX_FORM_READ_COUNT {
+                let mut entry = read_entry().await?;
+                // The response may precede the creation of the sealed bucket.
+                if self.record_bucket(&entry).is_err() {
+                    entry = read_entry().await?;
+                    self.record_bucket(&entry)?;
+                }
+                if entry.sealed_names.is_none() {
+                    return Ok(self.insert_form(bucket, None));
+                }
+                // Without a name key, a deletion or a restore has replaced `entry` since. Only
+                // `record_bucket` can tell whether the plain bucket may get keys.
+                if let Some(stored) = self.fetch_name_key(bucket).await? {
+                    let name_key = self.open_name_key(bucket, &stored)?;
+                    return Ok(self.insert_form(bucket, Some(name_key)));
+                }
             }
-            let stored = match entry.sealed_names {
-                Some(_) => self.fetch_name_key(bucket).await?,
-                None => None,
-            };
-            let name_key = stored.map(|stored| self.open_name_key(bucket, &stored));
-            Ok(self.insert_form(bucket, name_key.transpose()?))
+            let reason = "the bucket was replaced during each lookup of its name key".into();
+            Err(coravel_rpc::CatalogError::Unavailable { reason }.into())
         })
     }
 

@@ -61,6 +61,9 @@ pub(super) async fn create_bucket(
         caller.check_right(Right::Configure, bucket, Resource::Bucket)?;
     }
     let is_locked = input.object_lock_enabled_for_bucket == Some(true);
+    if is_locked {
+        super::object_lock::record_bucket_lock(&request.extensions)?;
+    }
     let creation = async {
         let result = if names_option.unwrap_or(operations.seal_new_buckets) {
             client.create_sealed_bucket(bucket, is_locked).await

@@ -112,6 +112,13 @@ fn record_lock(extensions: &Extensions, fields: Vec<(&'static str, String)>) -> 
     Ok(())
 }
 
+pub(super) fn record_bucket_lock(extensions: &Extensions) -> S3Result {
+    record_lock(
+        extensions,
+        vec![("bucket", ObjectLockEnabled::ENABLED.to_owned())],
+    )
+}
+
 /// Returns the lock that a write to `bucket` requests. It is checked before the body is read.
 pub(super) async fn resolve_lock<T>(
     client: &Client,
@@ -248,6 +255,7 @@ pub(super) async fn put_object_lock_configuration(
         return Err(s3_error!(MalformedXML, "ObjectLockEnabled must be Enabled"));
     }
     let retention = rule.map(parse_default_retention).transpose()?;
+    record_bucket_lock(&request.extensions)?;
     if let Some(retention) = retention {
         let period = match retention.period {
             RetentionPeriod::Days(count) => ("days", count.to_string()),

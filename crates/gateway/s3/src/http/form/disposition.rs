@@ -27,6 +27,19 @@ impl FieldDisposition {
             parameters.remove("filename");
             parameters.extend(parse_content_disposition(&format!("; filename*={value}")).params);
         }
+        // The base64 of an RFC 2047 word can contain '/'.
+        if let Some(path) = parameters
+            .get_mut("filename")
+            .filter(|path| path.starts_with("=?") && path.ends_with("?="))
+        {
+            let line = format!("name: {path}");
+            let decoded =
+                mailparse::parse_header(line.as_bytes()).map(|(header, _)| header.get_value());
+            *path = decoded
+                .ok()
+                .filter(|decoded| decoded != path)
+                .unwrap_or_default();
+        }
         let name = parameters
             .get("name")
             .ok_or_else(|| create_form_error("a field has no Content-Disposition with a name"))?;
@@ -99,6 +112,8 @@ mod tests {
             (r#"filename="=?x?="; filename*=UTF-8''%C3%B6"#, "ö"),
             ("filename=a; filename*=unknown''b", ""),
             ("filename*=utf-8''%F6", ""),
+            (r#"filename="=?utf-8?B?YWI/LmRjbQ==?=""#, "ab?.dcm"),
+            (r#"filename="=?unknown?B?YWI/LmRjbQ==?=""#, ""),
         ] {
             let header = format!("form-data; {parameters}; name=File");
             let field = FieldDisposition::parse(&header).unwrap();
