@@ -71,6 +71,7 @@ With slow disks each entry waited 3 s for its predecessor and 3 s for itself, so
   10 s is sent again, and can end with an unknown outcome. Renewals of tickets continue.
 - **Only the request queue adapts.** Transfers of 1 MiB or more and large XML bodies leave it, and are bounded by their own fixed queues.
 - **A node's memory share refuses without the shared priority**, and a fast node can reach it before its queue is old.
+- **A gateway's limit counts requests, not rows.** So one key's large deletions also narrow the queue of other keys at that gateway.
 - **Rows are those that a command names.** An abort or an expiry of uploads, and a deletion of large objects, change many more.
 - **A hospital's reads** share the gateways' runtime and its memory quota without a fair queue, and nodes' queries share Raft's runtime.
 - **Repair has no guaranteed rate.**

@@ -9,7 +9,7 @@ use coravel_protocol::erasure::ErasureCommand;
 use coravel_protocol::versions::VersionOperation;
 use coravel_transport::Party;
 use coravel_types::HospitalId;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -46,6 +46,8 @@ impl QueueId {
 pub struct ProposalCost {
     pub row_count: usize,
     pub size_bytes: usize,
+    /// The gateway that a mutation is charged to, and 0 for other commands.
+    pub gateway_index: u32,
 }
 
 impl ProposalCost {
@@ -88,6 +90,8 @@ struct Queue<T> {
     proposals: VecDeque<(Instant, ProposalCost, T)>,
     /// The sum of their weights.
     weight: u64,
+    /// The same by `ProposalCost::gateway_index`. No entry is zero.
+    gateway_weights: BTreeMap<u32, u64>,
     /// The virtual time at which the first of `proposals` is due.
     due_time: u64,
 }
@@ -120,6 +124,7 @@ impl<T> ProposalScheduler<T> {
                 id,
                 proposals: VecDeque::new(),
                 weight: 0,
+                gateway_weights: BTreeMap::new(),
                 due_time: self.virtual_time,
             });
             self.queues.len() - 1
@@ -127,12 +132,24 @@ impl<T> ProposalScheduler<T> {
         let queue = &mut self.queues[index];
         queue.proposals.push_back((now, cost, proposal));
         queue.weight += cost.compute_weight();
+        *queue.gateway_weights.entry(cost.gateway_index).or_default() += cost.compute_weight();
     }
 
     /// Returns the age of the queue's oldest proposal if the queues together exceed the next entry,
     /// and this one exceeds its share of it. A shorter queue is old only because a commit is slow.
-    pub fn find_excess_age(&self, id: QueueId, now: Instant) -> Option<Duration> {
+    /// Returns `None` for a gateway with less than the average of the queue's weight, because fewer
+    /// of its writes would not shorten the queue.
+    pub fn find_excess_age(
+        &self,
+        id: QueueId,
+        gateway_index: u32,
+        now: Instant,
+    ) -> Option<Duration> {
         let queue = self.queues.iter().find(|queue| queue.id == id)?;
+        let gateway_weight = queue.gateway_weights.get(&gateway_index)?;
+        if gateway_weight * (queue.gateway_weights.len() as u64) < queue.weight {
+            return None;
+        }
         let weights = self.queues.iter().map(|queue| queue.weight);
         let waiting_count = weights.clone().filter(|&weight| weight > 0).count() as u64;
         let entry_weight = MAX_ENTRY_ROW_COUNT as u64;
@@ -164,6 +181,13 @@ impl<T> ProposalScheduler<T> {
             .min_by_key(|queue| (queue.id != QueueId::TRUST, queue.due_time))?;
         let (_, cost, proposal) = queue.proposals.pop_front()?;
         queue.weight -= cost.compute_weight();
+        let gateway_weight =
+            queue.gateway_weights.remove(&cost.gateway_index)? - cost.compute_weight();
+        if gateway_weight > 0 {
+            queue
+                .gateway_weights
+                .insert(cost.gateway_index, gateway_weight);
+        }
         if queue.id != QueueId::TRUST {
             self.virtual_time = self.virtual_time.max(queue.due_time);
             queue.due_time = self.virtual_time + cost.compute_weight();
@@ -185,6 +209,7 @@ mod tests {
         let cost = ProposalCost {
             row_count,
             size_bytes: 15 * row_count,
+            gateway_index: 0,
         };
         for index in 0..count {
             scheduler.push_proposal(id, cost, (id, index), Instant::now());
@@ -203,6 +228,7 @@ mod tests {
             let cost = ProposalCost {
                 row_count,
                 size_bytes,
+                gateway_index: 0,
             };
             (0..2000).for_each(|index| scheduler.push_proposal(FIRST, cost, index, Instant::now()));
             assert_eq!(scheduler.take_entry(), Vec::from_iter(0..expected_count));
@@ -244,7 +270,7 @@ mod tests {
         let mut scheduler = Scheduler::default();
         let list_excesses = |scheduler: &Scheduler| {
             let later = Instant::now() + Duration::from_secs(60);
-            [FIRST, SECOND].map(|id| scheduler.find_excess_age(id, later).is_some())
+            [FIRST, SECOND].map(|id| scheduler.find_excess_age(id, 0, later).is_some())
         };
         push_proposals(&mut scheduler, FIRST, 900, 1);
         push_proposals(&mut scheduler, SECOND, 100, 1);
@@ -253,6 +279,24 @@ mod tests {
         assert_eq!(list_excesses(&scheduler), [true, false]);
         scheduler.take_entry();
         assert_eq!(list_excesses(&scheduler), [false, false]);
+    }
+
+    #[test]
+    fn only_the_gateway_that_fills_a_queue_has_an_excess() {
+        let (mut scheduler, now) = (Scheduler::default(), Instant::now());
+        push_proposals(&mut scheduler, FIRST, 5, 1000);
+        let cost = ProposalCost {
+            row_count: 1,
+            size_bytes: 100,
+            gateway_index: 1,
+        };
+        (0..1500).for_each(|index| scheduler.push_proposal(FIRST, cost, (FIRST, index), now));
+        let list_excesses = |scheduler: &Scheduler| {
+            [0, 1, 2].map(|index| scheduler.find_excess_age(FIRST, index, now).is_some())
+        };
+        assert_eq!(list_excesses(&scheduler), [true, false, false]);
+        (0..5).for_each(|_| drop(scheduler.take_entry()));
+        assert_eq!(list_excesses(&scheduler), [false, true, false]);
     }
 
     #[test]

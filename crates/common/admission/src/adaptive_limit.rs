@@ -34,10 +34,14 @@ impl AdaptiveLimit {
         self.base_limit.saturating_add(growth as usize)
     }
 
+    pub fn has_recorded_signal(&self, time: Instant) -> bool {
+        time <= self.signalled_at
+    }
+
     /// Only stops the growth while `usage` exceeds the limit, because the last reduction has not
     /// taken effect. Ignores a signal that does not follow the last one.
     pub fn record_overload(&mut self, usage: usize, time: Instant) {
-        if time <= self.signalled_at {
+        if self.has_recorded_signal(time) {
             return;
         }
         let limit = self.compute_limit(time);

@@ -161,6 +161,14 @@ impl FairQueue {
     /// the weight of every request.
     pub fn record_overload(&self, min_capacity: usize, time: Instant) {
         let state = &mut *self.0.lock();
+        // A repeated signal must not undo the growth since its time.
+        if state
+            .adaptive_limit
+            .as_ref()
+            .is_some_and(|limit| limit.has_recorded_signal(time))
+        {
+            return;
+        }
         let usage = state.running_weight;
         state
             .adaptive_limit
@@ -432,6 +440,8 @@ mod tests {
         assert_eq!(count_started(&permits), 7);
         permits.extend(admit_requests(&queue, 0, 1, start + Duration::from_secs(1)));
         assert_eq!(count_started(&permits), 11);
+        assert_eq!(queue.get_capacity(), LIMITS.capacity);
+        queue.record_overload(2, start);
         assert_eq!(queue.get_capacity(), LIMITS.capacity);
     }
 

@@ -4,7 +4,7 @@
 //! be long as well as old, so that a stall under a moderate load is no overload.
 
 use super::proposals::ProposalQueue;
-use coravel_types::HospitalId;
+use coravel_types::{GatewayId, HospitalId};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -55,15 +55,11 @@ impl StreamBacklog {
     }
 
     /// Returns `Acknowledgement::queue_age_ms`.
-    pub fn find_queue_age_ms(
-        &self,
-        proposals: &ProposalQueue,
-        hospital: HospitalId,
-    ) -> Option<u32> {
+    pub fn find_queue_age_ms(&self, proposals: &ProposalQueue, gateway: GatewayId) -> Option<u32> {
         let now = Instant::now();
         let age = self
-            .find_excess_age(hospital, now)
-            .max(proposals.find_excess_age(hospital, now))?;
+            .find_excess_age(gateway.hospital, now)
+            .max(proposals.find_excess_age(gateway, now))?;
         (age >= MIN_QUEUE_AGE).then_some(age.as_millis() as u32)
     }
 }
@@ -92,8 +88,11 @@ mod tests {
         let hospitals @ [busy, light] = [1, 2].map(HospitalId);
         let add_streams =
             |hospital, count| Vec::from_iter((0..count).map(|_| backlog.add_stream(hospital)));
-        let list_ages =
-            || hospitals.map(|hospital| backlog.find_queue_age_ms(&proposals, hospital));
+        let list_ages = || {
+            hospitals.map(|hospital| {
+                backlog.find_queue_age_ms(&proposals, GatewayId { hospital, index: 0 })
+            })
+        };
         let _streams = [add_streams(busy, 450), add_streams(light, 50)];
         advance(Duration::from_secs(10)).await;
         assert_eq!(list_ages(), [None, None]);

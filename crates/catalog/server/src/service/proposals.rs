@@ -12,7 +12,7 @@ use coravel_catalog_raft::types::{CommandBatch, TypeConfig};
 use coravel_catalog_state::LogCommand;
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{MAX_COMMAND_BYTES, Mutation};
-use coravel_types::{HospitalId, tagged::encode_value};
+use coravel_types::{GatewayId, tagged::encode_value};
 use futures::TryFutureExt;
 use openraft::alias::OneshotReceiverOf;
 use openraft::errors::ClientWriteError;
@@ -72,6 +72,7 @@ impl ProposalQueue {
         let cost = ProposalCost {
             row_count: commands.iter().map(count_command_rows).sum(),
             size_bytes: batch.0.len(),
+            gateway_index: 0,
         };
         let encoder = Box::new(|_: &Replica| Ok((batch, None)));
         self.enqueue_proposal(queue, cost, commands.len(), encoder)?
@@ -82,7 +83,7 @@ impl ProposalQueue {
     /// `date_mutation` runs when the mutation's entry is formed. If it fails, nothing is logged.
     pub fn enqueue_mutation<F>(
         &self,
-        hospital: HospitalId,
+        gateway: GatewayId,
         mutation: Box<Mutation>,
         date_mutation: F,
     ) -> Result<impl Future<Output = ProposalResult> + use<F>, CatalogFailure>
@@ -94,12 +95,13 @@ impl ProposalQueue {
         let cost = ProposalCost {
             row_count: count_operation_rows(&mutation.operation),
             size_bytes: encode_value(&mutation).len(),
+            gateway_index: gateway.index,
         };
         let encoder = Box::new(|replica: &Replica| {
             let (command, date) = date_mutation(replica, mutation)?;
             Ok((CommandBatch::encode_commands(&[command]), Some(date)))
         });
-        self.enqueue_proposal(QueueId::Mutations(hospital), cost, 1, encoder)
+        self.enqueue_proposal(QueueId::Mutations(gateway.hospital), cost, 1, encoder)
     }
 
     fn enqueue_proposal(
@@ -137,9 +139,11 @@ impl ProposalQueue {
     }
 
     /// See `ProposalScheduler::find_excess_age`.
-    pub fn find_excess_age(&self, hospital: HospitalId, now: Instant) -> Option<Duration> {
-        let queue = QueueId::Mutations(hospital);
-        self.scheduler.lock().find_excess_age(queue, now)
+    pub fn find_excess_age(&self, gateway: GatewayId, now: Instant) -> Option<Duration> {
+        let queue = QueueId::Mutations(gateway.hospital);
+        self.scheduler
+            .lock()
+            .find_excess_age(queue, gateway.index, now)
     }
 
     pub async fn wait_until_drained(&self) {

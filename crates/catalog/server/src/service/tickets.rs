@@ -75,11 +75,12 @@ pub async fn commit_in_ticket_order(
         return Ok(Err(refusal));
     }
     let leadership = leadership.clone();
-    let commit = replica.proposals.enqueue_mutation(
-        gateway.hospital,
-        mutation,
-        move |replica, mutation| date_mutation(replica, &leadership, gateway, mutation),
-    )?;
+    let commit =
+        replica
+            .proposals
+            .enqueue_mutation(gateway, mutation, move |replica, mutation| {
+                date_mutation(replica, &leadership, gateway, mutation)
+            })?;
     if !order.is_kept_on_refusal {
         tickets.release_ticket(gateway, ticket);
     }
