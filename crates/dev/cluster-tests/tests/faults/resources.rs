@@ -4,7 +4,7 @@ use crate::support::*;
 use anyhow::{Context, Result};
 use coravel_cluster_tests::disk::list_projections;
 use coravel_cluster_tests::{SEGMENT_SIZE, TestCluster, TestOptions, generate_content, wait_until};
-use coravel_devcluster::Role;
+use coravel_devcluster::{DevClusterError, Role};
 use coravel_types::DiskHealth;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use std::collections::BTreeSet;
@@ -215,8 +215,13 @@ async fn gateway_and_catalog_survive_exhausted_descriptors() -> Result<()> {
     }
     limit_descriptors(&cluster, &names, None)?;
     assert!(cluster.is_any_running(&names[1..])?);
-    // A replica stops when it cannot write its log.
-    cluster.start_and_wait(&names).await?;
+    // A replica stops when it cannot write its log, and may still be stopping.
+    match cluster.wait_until_ready(&names).await {
+        Err(DevClusterError::ProcessExited { name, .. }) if name == names[0] => {
+            cluster.start_and_wait(&names).await?;
+        }
+        result => result?,
+    }
     objects.extend(cluster.put_objects("after", [1000; 4]).await?);
     finish_with_objects(cluster, &objects).await
 }
