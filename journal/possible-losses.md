@@ -46,5 +46,3 @@ The command names the leader's branch, so that a report to one leader confirms n
 
 - In a bucket with Object Lock no erasure covers such a segment, because its lock would be lost with its commit. The receipt says `unknown_lock`.
 - If a rollback loses the opening of a lease and its gateway never returns, the segments are `Unknown` and stay, but nothing makes a receipt list them.
-- A gateway reports before it closes a lease. A rollback between those two requests is noticed by its next report, a second later. If it dies in that second, the lost
-  write is deleted. Treating every closure after an election as an expiry would close that window, and leave an unconfirmed lease behind each command-line tool.

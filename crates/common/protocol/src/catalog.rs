@@ -28,9 +28,14 @@ pub enum CatalogRequest {
     /// Any replica; linearizable. Reply: `QueryOutcome`.
     #[n(0)]
     Query(#[n(0)] Query, #[n(1)] IncarnationFence),
-    /// Leader. Reply: `Result<Acknowledgement, Refusal>`.
+    /// Leader. Reply: `Result<Acknowledgement, Refusal>`. The leader first treats a gateway's
+    /// positions as a `ReportPositions`, so that no rollback lies between the report and the command.
     #[n(1)]
-    Command(#[n(0)] Command, #[n(1)] IncarnationFence),
+    Command(
+        #[n(0)] Command,
+        #[n(1)] IncarnationFence,
+        #[n(2)] Option<Vec<BranchPosition>>,
+    ),
     /// Any replica. Reply: `()`, followed by a `ClusterUpdate` at every change and at least once
     /// per second. The first update is sent at once.
     #[n(2)]
@@ -153,7 +158,7 @@ impl CatalogRequest {
             Self::Query(_, fence)
             | Self::DatedQuery(_, fence)
             | Self::AcquireTicket(_, fence, _)
-            | Self::Command(_, fence)
+            | Self::Command(_, fence, _)
             | Self::SettledQuery { fence, .. }
             | Self::GetCatalogAddresses(fence)
             | Self::GetCommitHistory(fence) => fence.as_ref(),

@@ -70,7 +70,7 @@ pub(crate) fn decode_outcome<Q: TypedQuery>(
 fn is_part_of_write(request: &CatalogRequest) -> bool {
     matches!(
         request,
-        CatalogRequest::Command(Command::Mutate(_), _)
+        CatalogRequest::Command(Command::Mutate(_), ..)
             | CatalogRequest::AcquireTicket(..)
             | CatalogRequest::RenewTicket(_)
             | CatalogRequest::ReleaseTicket(_)
@@ -196,18 +196,16 @@ impl CatalogClient {
         may_wait: impl Fn() -> bool,
     ) -> Result<Acknowledgement, CatalogError> {
         // Nodes delete the segments of a closed lease, also those whose commit was lost.
-        let has_branch = || {
-            self.acknowledgements
-                .list_positions()
-                .iter()
-                .any(|position| position.branch.is_some())
-        };
-        if matches!(command, Command::CloseLease { .. }) && has_branch() {
+        let positions = matches!(command, Command::CloseLease { .. })
+            .then(|| self.list_reportable_positions())
+            .filter(|positions| positions.iter().any(|position| position.branch.is_some()));
+        if positions.is_some() {
+            // A leader of release 0.9.0 ignores the positions of a command.
             Box::pin(self.report_positions(false)).await?;
         }
         let min_position = self.compute_min_position(&command);
         let is_mutation = min_position.is_some();
-        let request = CatalogRequest::Command(command, self.get_fence());
+        let request = CatalogRequest::Command(command, self.get_fence(), positions);
         let undecided_count = AtomicUsize::new(0);
         let result = loop {
             let result = self.send_request::<Result<Acknowledgement, Refusal>>(
@@ -257,14 +255,19 @@ impl CatalogClient {
         })
     }
 
-    /// Lets the leader check that it has this client's last acknowledged mutations. `is_complete`
-    /// asserts that they include those of the gateway's earlier runs.
-    pub(crate) async fn report_positions(&self, is_complete: bool) -> Result<(), CatalogError> {
+    fn list_reportable_positions(&self) -> Vec<BranchPosition> {
         let superseded = self.endpoint.get_superseded_incarnations();
         let mut positions = self.acknowledgements.list_positions();
         positions.retain(|position| {
             position.branch.is_some() || superseded.contains(&position.incarnation)
         });
+        positions
+    }
+
+    /// Lets the leader check that it has this client's last acknowledged mutations. `is_complete`
+    /// asserts that they include those of the gateway's earlier runs.
+    pub(crate) async fn report_positions(&self, is_complete: bool) -> Result<(), CatalogError> {
+        let positions = self.list_reportable_positions();
         if is_complete || !positions.is_empty() {
             let request = CatalogRequest::ReportPositions(positions, is_complete.then_some(true));
             let (IncludedPositions(included), _) =

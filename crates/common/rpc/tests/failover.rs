@@ -1,8 +1,9 @@
 //! Failover between mock catalog replicas with fixed replies.
 
 use coravel_pki::TestCluster;
-use coravel_protocol::catalog::{CatalogFailure, CatalogReply, CatalogRequest};
+use coravel_protocol::catalog::{Acknowledgement, CatalogFailure, CatalogReply, CatalogRequest};
 use coravel_protocol::command::*;
+use coravel_protocol::history::{BranchId, BranchPosition};
 use coravel_rpc::{CatalogClient, CatalogError};
 use coravel_runtime::{Executors, MAX_TIMER_DELAY};
 use coravel_transport::{Endpoint, Stream};
@@ -170,7 +171,9 @@ async fn waiting_mutations_share_their_hedges_and_do_not_report_a_leader_that_an
         let requests = follower_requests.clone();
         async move {
             let reply: CatalogReply<Result<(), Refusal>> = match (index, request) {
-                (0, CatalogRequest::Command(Command::Mutate(_), _)) => std::future::pending().await,
+                (0, CatalogRequest::Command(Command::Mutate(_), ..)) => {
+                    std::future::pending().await
+                }
                 (0, _) => Ok(Ok(())),
                 (_, request) => {
                     requests.lock().push(request);
@@ -202,7 +205,7 @@ async fn waiting_mutations_share_their_hedges_and_do_not_report_a_leader_that_an
     let max_count = 64 + started_at.elapsed().as_millis() as usize / 20;
     let requests = requests.lock();
     let is_mutation =
-        |request: &&_| matches!(request, CatalogRequest::Command(Command::Mutate(_), _));
+        |request: &&_| matches!(request, CatalogRequest::Command(Command::Mutate(_), ..));
     let hedge_count = requests.iter().filter(is_mutation).count();
     assert!(
         (1..=max_count).contains(&hedge_count),
@@ -210,4 +213,39 @@ async fn waiting_mutations_share_their_hedges_and_do_not_report_a_leader_that_an
     );
     let is_report = |request: &_| matches!(request, CatalogRequest::ReportUnreachableLeader(_));
     assert!(!requests.iter().any(is_report));
+}
+
+#[tokio::test]
+async fn closure_of_a_lease_carries_the_acknowledged_positions() {
+    let position = BranchPosition {
+        incarnation: Default::default(),
+        index: Default::default(),
+        branch: Some(BranchId(7)),
+    };
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    let identity = Identity::Gateway(GatewayId {
+        hospital: HospitalId(1),
+        index: 0,
+    });
+    let create_client = start_replicas_for_caller(identity, move |_, request, mut stream| {
+        let sender = sender.clone();
+        async move {
+            let CatalogRequest::Command(command, _, positions) = request else {
+                return drop(stream.send_message(&CatalogReply::Ok(())).await);
+            };
+            let mut acknowledgement = Acknowledgement::default();
+            match command {
+                Command::Mutate(_) => acknowledgement.position = Some(position),
+                _ => drop(sender.send(positions)),
+            }
+            let reply: CatalogReply<Result<_, Refusal>> = Ok(Ok(acknowledgement));
+            drop(stream.send_message(&reply).await);
+        }
+    });
+    let client = create_client();
+    client.run_command(build_mutation()).await.unwrap();
+    let lease = LeaseId([1; 16]);
+    let closure = Command::CloseLease { lease };
+    client.run_command(closure).await.unwrap();
+    assert_eq!(receiver.recv().await.unwrap(), Some(vec![position]));
 }

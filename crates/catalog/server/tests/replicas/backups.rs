@@ -110,6 +110,7 @@ async fn backup_restores_into_a_new_incarnation() {
             incarnation: summary.new_incarnation,
         },
         None,
+        None,
     );
     let (reply, _) = cluster
         .call_host::<CommandOutcome>(&cluster.create_endpoint(GATEWAY), 2, &request)

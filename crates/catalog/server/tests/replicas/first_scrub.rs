@@ -138,7 +138,7 @@ async fn drain_is_not_decided_from_an_unverified_map() {
         index: 0,
     };
     let command = Command::Administer(AdminCommand::DrainNode { node });
-    let request = CatalogRequest::Command(command, None);
+    let request = CatalogRequest::Command(command, None, None);
     assert_rows_are_unconfirmed::<CommandOutcome>(&cluster, request).await;
 }
 

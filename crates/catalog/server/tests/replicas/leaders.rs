@@ -722,7 +722,7 @@ async fn deposed_leader_does_not_plan_with_its_outdated_reports() {
         index: 0,
     };
     let command = Command::Administer(AdminCommand::DrainNode { node });
-    let request = CatalogRequest::Command(command, None);
+    let request = CatalogRequest::Command(command, None, None);
     stream.send_message(&request).await.unwrap();
     wait_for_other_leader(&cluster, (leader + 1) % 5, leader).await;
     drop(pause);

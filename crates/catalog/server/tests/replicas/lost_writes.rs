@@ -3,7 +3,9 @@
 use crate::backups::{destroy_catalog, restore_host};
 use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
 use crate::failed_fsync::SyncRecorder;
+use coravel_protocol::catalog::{CatalogRequest, CommandOutcome};
 use coravel_protocol::command::Command;
+use coravel_protocol::history::{BranchId, BranchPosition};
 use coravel_protocol::query::{GetPosition, GetRemovalCoverage, GetVerdicts, Verdict};
 use coravel_rpc::{CatalogClient, ClusterView};
 use coravel_types::{
@@ -100,6 +102,33 @@ async fn rollback_of_the_last_write_is_reported_and_keeps_the_segments_of_its_le
     cluster.start_hosts(&HOSTS).await;
     let find = || find_problem(&cluster);
     assert_eq!(wait_until("the status has a problem", find).await, problem);
+}
+
+/// The gateway's separate report has reached an earlier leader, which still had the commit.
+#[tokio::test]
+async fn closure_with_a_lost_position_keeps_the_segments_of_its_lease() {
+    let cluster = Cluster::start().await;
+    let segment = open_lease(&cluster).await;
+    let client = cluster.create_client(GATEWAY);
+    let position = client.run_query(GetPosition {}).await.unwrap().position;
+    let lost_position = BranchPosition {
+        incarnation: position.incarnation,
+        index: position.index,
+        branch: Some(BranchId(1)),
+    };
+    let lease = segment.lease;
+    let command = Command::CloseLease { lease };
+    let request = CatalogRequest::Command(command, None, Some(vec![lost_position]));
+    let send_to_leader = async || {
+        let leader = cluster.find_leader().await;
+        let call = cluster.call_host::<CommandOutcome>(client.get_endpoint(), leader, &request);
+        call.await.0.ok()
+    };
+    let outcome = wait_until("a leader decides the closure", send_to_leader).await;
+    assert_eq!(outcome, Ok(()));
+    let segments = vec![segment];
+    let verdicts = client.run_query(GetVerdicts { segments }).await.unwrap();
+    assert_eq!(verdicts, [Verdict::Unknown]);
 }
 
 async fn wait_for_problem(cluster: &Cluster) -> String {

@@ -146,7 +146,7 @@ async fn leader_without_a_quorum_answers_nothing() {
     );
     assert!(status.is_err());
     // The leader's lease has expired by now, so it refuses the command for certain.
-    let request = CatalogRequest::Command(build_enrolment(1), None);
+    let request = CatalogRequest::Command(build_enrolment(1), None, None);
     let (reply, _) = cluster
         .call_host::<CommandOutcome>(&admin, leader, &request)
         .await;

@@ -230,7 +230,7 @@ impl MockCatalog {
                 let outcome = self.update_state(|state| state.answer_query(query));
                 stream.send_message(&CatalogReply::Ok(outcome)).await
             }
-            CatalogRequest::Command(Command::RegisterNode(registration), _) => {
+            CatalogRequest::Command(Command::RegisterNode(registration), ..) => {
                 let record = NodeRecord {
                     approved_bytes: None,
                     registration: *registration,
