@@ -21,7 +21,7 @@ const BATCH_TIME_SLICE: Duration = Duration::from_millis(10);
 pub enum CpuClass {
     /// Reads and all control traffic.
     Read,
-    /// Yields to reads, but keeps a minimum share.
+    /// Uploads and priority repairs. Yields to reads, but keeps a minimum share.
     Upload,
     /// Yields to reads and uploads, but keeps a minimum share.
     Background,
@@ -48,7 +48,7 @@ impl From<WorkClass> for CpuClass {
     fn from(class: WorkClass) -> Self {
         match class {
             WorkClass::Read => Self::Read,
-            WorkClass::Upload => Self::Upload,
+            WorkClass::Upload | WorkClass::PriorityRepair => Self::Upload,
             WorkClass::Repair | WorkClass::Maintenance => Self::Background,
         }
     }

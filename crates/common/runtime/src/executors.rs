@@ -26,7 +26,7 @@ pub enum Priority {
 impl From<WorkClass> for Priority {
     fn from(class: WorkClass) -> Self {
         match class {
-            WorkClass::Read | WorkClass::Upload => Self::Foreground,
+            WorkClass::Read | WorkClass::Upload | WorkClass::PriorityRepair => Self::Foreground,
             WorkClass::Repair | WorkClass::Maintenance => Self::Background,
         }
     }

@@ -13,6 +13,9 @@ pub enum WorkClass {
     Read,
     #[n(1)]
     Upload,
+    /// Repair that is urgent or behind its deadline. It has a larger minimum share than `Repair`.
+    #[n(4)]
+    PriorityRepair,
     #[n(2)]
     Repair,
     #[n(3)]
@@ -20,13 +23,24 @@ pub enum WorkClass {
 }
 
 impl WorkClass {
-    pub const ALL: [Self; 4] = [Self::Read, Self::Upload, Self::Repair, Self::Maintenance];
+    pub const ALL: [Self; 5] = [
+        Self::Read,
+        Self::Upload,
+        Self::PriorityRepair,
+        Self::Repair,
+        Self::Maintenance,
+    ];
+
+    pub fn is_repair(self) -> bool {
+        matches!(self, Self::PriorityRepair | Self::Repair)
+    }
 
     /// Returns the value of the `class` label in metrics.
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Read => "read",
             Self::Upload => "upload",
+            Self::PriorityRepair => "priority_repair",
             Self::Repair => "repair",
             Self::Maintenance => "maintenance",
         }

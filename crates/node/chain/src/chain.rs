@@ -18,6 +18,7 @@ use coravel_transport::Stream;
 use coravel_types::{BatchItem, Identity, NodeId, SegmentDescriptor, Slot, WorkClass};
 use futures::{StreamExt, stream};
 use std::sync::Arc;
+use tokio_util::task::AbortOnDropHandle;
 
 /// What the helper side and the target side share.
 pub(crate) struct ChainContext {
@@ -93,9 +94,19 @@ impl Chain {
         self.0.metrics.streams.get().max(0) as u64
     }
 
-    /// Serves `NodeRequest::RepairBatch`.
-    pub async fn serve_batch_request(&self, stream: Stream, request: BatchRequest) {
-        crate::helper::serve_request(&self.0, stream, request).await;
+    /// Serves `NodeRequest::RepairBatch`. The caller is not trusted, so its choice of a connection
+    /// raises the batch to `WorkClass::PriorityRepair` at most (I17).
+    pub async fn serve_batch_request(&self, mut stream: Stream, request: BatchRequest) {
+        let (context, requested_class) = (self.0.clone(), stream.get_class());
+        stream.set_class(requested_class.max(WorkClass::PriorityRepair));
+        let serve = async move { crate::helper::serve_request(&context, stream, request).await };
+        if requested_class == WorkClass::Read {
+            let executors = self.0.get_executors();
+            let task = executors.spawn(WorkClass::PriorityRepair, serve);
+            drop(AbortOnDropHandle::new(task).await);
+        } else {
+            serve.await;
+        }
     }
 
     /// Waits until `size` more bytes for another node fit under `max_helper_bytes_per_second`.

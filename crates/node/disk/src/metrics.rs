@@ -15,9 +15,9 @@ const OPERATION_NAMES: [&str; 4] = ["read", "write", "flush", "metadata"];
 /// By class and by the index in `OPERATION_NAMES`.
 #[derive(Debug, Default)]
 pub(crate) struct RequestCounters {
-    request_counts: [[AtomicU64; 4]; 4],
-    transferred_bytes: [[AtomicU64; 4]; 4],
-    cached_bytes: [AtomicU64; 4],
+    request_counts: [[AtomicU64; 4]; WorkClass::ALL.len()],
+    transferred_bytes: [[AtomicU64; 4]; WorkClass::ALL.len()],
+    cached_bytes: [AtomicU64; WorkClass::ALL.len()],
 }
 
 impl RequestCounters {

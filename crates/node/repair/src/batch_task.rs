@@ -119,9 +119,7 @@ impl BatchTask {
             ..
         } = &self.plan;
         // An upload may have arrived since the segment was listed.
-        let missing = host
-            .find_missing(*slot, segments.clone(), (*class).into())
-            .await?;
+        let missing = host.find_missing(*slot, segments.clone(), *class).await?;
         if missing.len() < segments.len() {
             let missing: BTreeSet<_> = missing
                 .iter()

@@ -12,11 +12,11 @@ use coravel_peers::Reachability;
 use coravel_protocol::node::NodeRequest;
 use coravel_protocol::query::LiveSegment;
 use coravel_rpc::{NodeClient, NodeError};
-use coravel_runtime::Priority;
+use coravel_runtime::{CpuClass, Priority};
 use coravel_service::MetricsRegistry;
 use coravel_store::StoreError;
 use coravel_transport::StreamOptions;
-use coravel_types::{DiskIncarnation, GroupId, NodeId, SegmentId, Slot, SlotSet};
+use coravel_types::{DiskIncarnation, GroupId, NodeId, SegmentId, Slot, SlotSet, WorkClass};
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::num::NonZeroU64;
@@ -35,7 +35,7 @@ pub trait RepairHost: Send + Sync + 'static {
         &self,
         slot: Slot,
         segments: Vec<LiveSegment>,
-        priority: Priority,
+        class: WorkClass,
     ) -> impl Future<Output = Result<Vec<LiveSegment>, StoreError>> + Send;
 
     fn record_outcome(&self, segment: SegmentId, outcome: RepairOutcome);
@@ -80,11 +80,11 @@ impl RepairContext {
 
     pub fn spawn_task(
         &self,
-        priority: Priority,
+        class: impl Into<CpuClass>,
         task: impl Future<Output = ()> + Send + 'static,
     ) -> AbortOnDropHandle<()> {
         let executors = self.nodes.get_view().get_endpoint().get_executors();
-        AbortOnDropHandle::new(executors.spawn(priority, task))
+        AbortOnDropHandle::new(executors.spawn(class, task))
     }
 }
 
@@ -286,12 +286,11 @@ impl<Host: RepairHost> Driver<Host> {
                     segment_count,
                     "starting a batch"
                 );
-                let (id, priority, control) =
-                    (plan.id, plan.class.into(), Arc::<BatchControl>::default());
+                let (id, class, control) = (plan.id, plan.class, Arc::<BatchControl>::default());
                 let task =
                     run_batch_task(context.clone(), self.host.clone(), plan, control.clone());
                 self.batches
-                    .insert(id, (control, context.spawn_task(priority, task)));
+                    .insert(id, (control, context.spawn_task(class, task)));
                 context.metrics.batches.inc();
             }
             RepairAction::AbortBatch {

@@ -15,7 +15,7 @@ use coravel_protocol::query::{
 };
 use coravel_repair::RepairHost;
 use coravel_repair::scheduler::RepairOutcome;
-use coravel_runtime::{Backoff, Priority};
+use coravel_runtime::Backoff;
 use coravel_store::{Presence, StoreError};
 use coravel_types::{ClusterMap, CommitIndex, GroupId, SegmentId, Slot, WorkClass};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -302,7 +302,7 @@ impl RepairHost for NodeContext {
         &self,
         slot: Slot,
         segments: Vec<LiveSegment>,
-        priority: Priority,
+        class: WorkClass,
     ) -> Result<Vec<LiveSegment>, StoreError> {
         if let Some(first) = segments.first() {
             let group = first.descriptor.id.group;
@@ -310,10 +310,6 @@ impl RepairHost for NodeContext {
             settlement.map_err(|error| StoreError::Io(std::io::Error::other(error)))?;
             self.release_fence.wait_for_deletion(group).await;
         }
-        let class = match priority {
-            Priority::Foreground => WorkClass::Read,
-            Priority::Background => WorkClass::Repair,
-        };
         find_missing(&self.store.with_class(class), slot, segments).await
     }
 

@@ -167,7 +167,7 @@ impl BatchReader {
 
     /// Returns the memory of the next window, if it is to exceed `read_ahead_size`.
     fn reserve_long_run(&self) -> Option<OwnedSemaphorePermit> {
-        if self.store.class < WorkClass::Repair || !self.store.is_disk_slow() {
+        if self.store.class < WorkClass::PriorityRepair || !self.store.is_disk_slow() {
             return None;
         }
         let sizes = self

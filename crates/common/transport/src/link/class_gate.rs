@@ -12,9 +12,10 @@ const MIN_HOLD_DURATION: Duration = Duration::from_millis(2);
 const MAX_HOLD_DURATION: Duration = Duration::from_millis(40);
 /// The longest wait of one chunk. It is well below the timeouts of uploads and repair chains.
 const MAX_DELAY: Duration = Duration::from_millis(200);
-/// Uploads may pass the hold of reads with one byte for this many bytes of reads.
-const READ_TO_UPLOAD_RATIO: usize = 4;
-const MAX_UPLOAD_ALLOWANCE: usize = 512 << 10;
+/// Each class may pass a hold with one byte for this many bytes of the classes before it.
+const SHARE_DIVISORS: [(WorkClass, usize); 2] =
+    [(WorkClass::Upload, 4), (WorkClass::PriorityRepair, 2)];
+const MAX_ALLOWANCE: usize = 512 << 10;
 
 #[derive(Default)]
 pub(crate) struct ClassGate(Mutex<GateState>);
@@ -23,8 +24,8 @@ pub(crate) struct ClassGate(Mutex<GateState>);
 struct GateState {
     /// Indexed by class.
     hold_ends: [Option<Instant>; WorkClass::ALL.len()],
-    /// Bytes that uploads may send during a hold.
-    upload_allowance: usize,
+    /// Indexed by class: the bytes that it may send during a hold.
+    allowances: [usize; WorkClass::ALL.len()],
 }
 
 /// Returns a duration that lasts until a connection's next blocked write, given the `interval`
@@ -61,16 +62,15 @@ impl GateState {
     /// Fails with the end of the hold that delays the chunk.
     fn try_pass(&mut self, class: WorkClass, size: usize, now: Instant) -> Result<(), Instant> {
         let earlier_ends = self.hold_ends[..class as usize].iter().flatten();
-        match (class, earlier_ends.max().filter(|end| **end > now)) {
-            (WorkClass::Read, _) => {
-                let allowance = self.upload_allowance + size / READ_TO_UPLOAD_RATIO;
-                self.upload_allowance = allowance.min(MAX_UPLOAD_ALLOWANCE);
+        if let Some(&end) = earlier_ends.max().filter(|end| **end > now) {
+            let allowance = &mut self.allowances[class as usize];
+            *allowance = allowance.checked_sub(size).ok_or(end)?;
+        }
+        for (later_class, divisor) in SHARE_DIVISORS {
+            if later_class > class {
+                let allowance = &mut self.allowances[later_class as usize];
+                *allowance = (*allowance + size / divisor).min(MAX_ALLOWANCE);
             }
-            (_, None) => {}
-            (WorkClass::Upload, _) if size <= self.upload_allowance => {
-                self.upload_allowance -= size
-            }
-            (_, Some(end)) => return Err(*end),
         }
         Ok(())
     }
@@ -85,9 +85,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn class_waits_only_for_earlier_classes_and_up_to_the_maximum_delay() {
         for (holder, hold_ms, expected_ms) in [
-            (WorkClass::Read, 10, [0, 10, 10, 10]),
-            (WorkClass::Read, 1000, [0, 200, 200, 200]),
-            (WorkClass::Upload, 50, [0, 0, 50, 50]),
+            (WorkClass::Read, 10, [0, 10, 10, 10, 10]),
+            (WorkClass::Read, 1000, [0, 200, 200, 200, 200]),
+            (WorkClass::Upload, 50, [0, 0, 50, 50, 50]),
         ] {
             for (class, expected_ms) in WorkClass::ALL.into_iter().zip(expected_ms) {
                 let (gate, start) = (ClassGate::default(), Instant::now());
@@ -101,7 +101,7 @@ mod tests {
     }
 
     #[test]
-    fn uploads_keep_a_fifth_of_a_link_that_reads_saturate() {
+    fn uploads_and_priority_repairs_keep_their_shares_of_a_link_that_reads_saturate() {
         let (mut state, now) = (GateState::default(), Instant::now());
         state.hold_ends[WorkClass::Read as usize] = Some(now + MAX_HOLD_DURATION);
         let mut chunk_counts = [0; WorkClass::ALL.len()];
@@ -109,6 +109,6 @@ mod tests {
             chunk_counts[class as usize] +=
                 u32::from(state.try_pass(class, CHUNK_SIZE, now).is_ok());
         }
-        assert_eq!(chunk_counts, [80, 20, 0, 0]);
+        assert_eq!(chunk_counts, [80, 20, 50, 0, 0]);
     }
 }

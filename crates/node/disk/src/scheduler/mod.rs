@@ -27,9 +27,9 @@ const BACKGROUND_TIME_BUDGET: Duration = Duration::from_millis(6);
 const CANCELLATION_CHECK_INTERVAL: usize = 64;
 const MAX_DEPTH: usize = 8;
 /// By class: the most requests at the device.
-const MAX_RUNNING_COUNTS: [usize; 4] = [32, 8, 2 * MAX_DEPTH, 2];
+const MAX_RUNNING_COUNTS: [usize; WorkClass::ALL.len()] = [32, 8, 2 * MAX_DEPTH, 2 * MAX_DEPTH, 2];
 /// By class: a waiting request starts once higher classes have started this many times its cost.
-const SHARE_DIVISORS: [u64; 4] = [0, 4, 32, 32];
+const SHARE_DIVISORS: [u64; WorkClass::ALL.len()] = [0, 4, 2, 32, 32];
 /// A request has stalled if it took this much longer than twice the work that the device had.
 const STALL_MARGIN: Duration = Duration::from_millis(30);
 
@@ -38,7 +38,7 @@ pub(crate) fn get_max_request_size(class: WorkClass) -> u64 {
     match class {
         WorkClass::Read => u64::MAX,
         WorkClass::Upload => 8 * COST_UNIT_SIZE,
-        WorkClass::Repair | WorkClass::Maintenance => COST_UNIT_SIZE,
+        WorkClass::PriorityRepair | WorkClass::Repair | WorkClass::Maintenance => COST_UNIT_SIZE,
     }
 }
 
@@ -55,7 +55,7 @@ pub(crate) struct DispatchedRequest {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct SchedulerStatus {
-    pub queued_counts: [usize; 4],
+    pub queued_counts: [usize; WorkClass::ALL.len()],
     pub depth: usize,
     /// See `Disk::is_slow`.
     pub is_slow: bool,
@@ -99,7 +99,7 @@ impl ClassQueue {
 }
 
 pub(crate) struct Scheduler {
-    queues: [ClassQueue; 4],
+    queues: [ClassQueue; WorkClass::ALL.len()],
     started_cost: u64,
     completed_cost: u64,
     /// An estimate of the median device time of one unit of cost.
@@ -155,7 +155,9 @@ impl Scheduler {
                 queue.jobs.pop_front();
             }
         }
-        self.queues[WorkClass::Repair as usize].release_due_flushes();
+        self.queues
+            .iter_mut()
+            .for_each(ClassQueue::release_due_flushes);
         let find_class = |is_eligible: fn(&Self, WorkClass) -> bool| {
             WorkClass::ALL.into_iter().find(|class| {
                 let queue = &self.queues[*class as usize];
@@ -183,7 +185,8 @@ impl Scheduler {
             }
         }
         let start_time = match (class, job.request) {
-            (_, Request::Metadata | Request::Flush) | (WorkClass::Upload, _) => None,
+            (_, Request::Metadata | Request::Flush)
+            | (WorkClass::Upload | WorkClass::PriorityRepair, _) => None,
             (WorkClass::Read, _) => {
                 self.pacer.record_read(now);
                 None
@@ -283,12 +286,12 @@ impl Scheduler {
     }
 
     fn is_delayed_flush(&self, class: WorkClass, request: Request) -> bool {
-        class == WorkClass::Repair && matches!(request, Request::Flush) && self.was_last_flush_slow
+        class.is_repair() && matches!(request, Request::Flush) && self.was_last_flush_slow
     }
 
     fn can_join_flush(&self, class: WorkClass) -> bool {
         let queue = &self.queues[class as usize];
-        class == WorkClass::Repair
+        class.is_repair()
             && queue.running_flush_count > 0
             && matches!(queue.jobs[0].request, Request::Flush)
     }
@@ -296,7 +299,9 @@ impl Scheduler {
     fn has_free_depth(&self, class: WorkClass) -> bool {
         let competing_queues = match class {
             WorkClass::Read | WorkClass::Upload => &self.queues[..class as usize],
-            WorkClass::Repair | WorkClass::Maintenance => &self.queues[..],
+            WorkClass::PriorityRepair | WorkClass::Repair | WorkClass::Maintenance => {
+                &self.queues[..]
+            }
         };
         competing_queues
             .iter()

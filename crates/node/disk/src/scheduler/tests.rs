@@ -107,7 +107,7 @@ fn every_class_keeps_its_share_while_reads_saturate_the_device() {
             / 20
     });
     assert!(
-        matches!(percentages, [72..=80, 17..=20, 2..=3, 2..=3]),
+        matches!(percentages, [48..=54, 11..=14, 25..=28, 2..=3, 2..=3]),
         "{percentages:?}"
     );
 }

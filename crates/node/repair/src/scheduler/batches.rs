@@ -7,9 +7,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio::time::Instant;
 
+/// The capacity that a batch uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum BatchPool {
+    /// `MAX_URGENT_BATCH_COUNT` batches of urgent segments.
+    Urgent,
+    /// `max_in_flight` batches within `max_buffer_bytes`.
+    Regular,
+}
+
 pub(super) struct RepairBatch {
     pub group: GroupId,
-    /// Whether this is the one batch of its class that demoted segments get in any case.
+    /// Whether this is the one batch of its pool that demoted segments get in any case.
     pub is_reserved: bool,
     /// Whether the segments have failed with the same helpers before.
     pub is_retry: bool,
@@ -18,6 +27,7 @@ pub(super) struct RepairBatch {
     pub omitted_slot: Option<Slot>,
     /// The segments that have neither finished nor been cancelled.
     pub segments: BTreeSet<SegmentId>,
+    pub pool: BatchPool,
     pub class: WorkClass,
     /// The memory that the batch may use.
     pub size: u64,
@@ -34,9 +44,9 @@ pub(super) struct RepairBatch {
     pub max_idle_duration: Duration,
 }
 
-/// The totals of the batches of one class.
+/// The totals of the batches of one pool.
 #[derive(Clone, Copy, Default)]
-pub(super) struct ClassUsage {
+pub(super) struct PoolUsage {
     pub batch_count: usize,
     pub reserved_count: usize,
     pub size: u64,
@@ -46,7 +56,7 @@ pub(super) struct ClassUsage {
 pub(super) struct BatchTable {
     batches: BTreeMap<BatchId, RepairBatch>,
     last_id: BatchId,
-    usages: [ClassUsage; WorkClass::ALL.len()],
+    usages: [PoolUsage; 2],
     omission_counts: [u32; SLOT_COUNT],
     /// No count is 0.
     group_counts: BTreeMap<GroupId, u32>,
@@ -54,7 +64,7 @@ pub(super) struct BatchTable {
 
 impl BatchTable {
     pub fn add_batch(&mut self, batch: RepairBatch) -> BatchId {
-        let usage = &mut self.usages[batch.class as usize];
+        let usage = &mut self.usages[batch.pool as usize];
         usage.batch_count += 1;
         usage.reserved_count += usize::from(batch.is_reserved);
         usage.size += batch.size;
@@ -69,7 +79,7 @@ impl BatchTable {
 
     pub fn remove_batch(&mut self, id: BatchId) -> Option<RepairBatch> {
         let batch = self.batches.remove(&id)?;
-        let usage = &mut self.usages[batch.class as usize];
+        let usage = &mut self.usages[batch.pool as usize];
         usage.batch_count -= 1;
         usage.reserved_count -= usize::from(batch.is_reserved);
         usage.size -= batch.size;
@@ -108,8 +118,8 @@ impl BatchTable {
             .all(|batch| batch.is_rate_limited && batch.is_throttled)
     }
 
-    pub fn get_usage(&self, class: WorkClass) -> ClassUsage {
-        self.usages[class as usize]
+    pub fn get_usage(&self, pool: BatchPool) -> PoolUsage {
+        self.usages[pool as usize]
     }
 
     /// Returns the number of chains that omit each slot.

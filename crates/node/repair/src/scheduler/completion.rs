@@ -1,6 +1,7 @@
 //! Reacts to the progress, the results and the failures of batches.
 
-use super::formation::MAX_READ_BATCH_COUNT;
+use super::batches::BatchPool;
+use super::formation::MAX_URGENT_BATCH_COUNT;
 use super::queue::{Demotion, ReadyQueue, SegmentState};
 use super::selection::MAX_SPEED_GUIDED_ATTEMPT_COUNT;
 use super::{AttemptFailure, BatchId, RepairAction, RepairOutcome, Scheduler};
@@ -84,7 +85,7 @@ impl Scheduler {
         for (node, sample) in std::mem::take(&mut self.new_samples) {
             self.peers.record_transfer(node, sample, now);
         }
-        let batch_count = self.batches.get_usage(WorkClass::Repair).batch_count;
+        let batch_count = self.batches.get_usage(BatchPool::Regular).batch_count;
         // No batch waits for a helper, and a throttled batch can take any time to end.
         if !self.sampled_batches.is_empty()
             && batch_count >= self.demoted_batch_limit
@@ -127,7 +128,7 @@ impl Scheduler {
     }
 
     /// Returns whether the batch has stalled, and holds capacity that other segments wait for or
-    /// exceeds `demoted_batch_limit`. Reads continue, because their helper may only be slow.
+    /// exceeds `demoted_batch_limit`. Priority repairs continue, because their helper may only be slow.
     fn needs_preemption(&self, id: BatchId, now: Instant) -> bool {
         let has_ready = |is_urgent| {
             self.queue.has_ready(ReadyQueue {
@@ -135,7 +136,7 @@ impl Scheduler {
                 demotion: None,
             })
         };
-        let batch_count = self.batches.get_usage(WorkClass::Repair).batch_count;
+        let batch_count = self.batches.get_usage(BatchPool::Regular).batch_count;
         let is_excess =
             has_ready(true) || has_ready(false) || batch_count > self.demoted_batch_limit;
         self.batches.get_batch(id).is_some_and(|batch| {
@@ -181,7 +182,7 @@ impl Scheduler {
         (remaining_seconds > RESTART_GAIN * restart_seconds).then_some(slow_node)
     }
 
-    /// Returns `Some(true)` if the batch is urgent and starved, and a restart would run as a read.
+    /// Returns `Some(true)` if the batch is urgent and starved, and a restart would use the urgent pool.
     fn needs_promotion(&self, id: BatchId, now: Instant) -> Option<bool> {
         let batch = self
             .batches
@@ -193,7 +194,7 @@ impl Scheduler {
             batch.class == WorkClass::Repair
                 && now >= batch.started_at + STARVATION_TIMEOUT
                 && batch.last_sample.1 < batch.size / 2
-                && self.batches.get_usage(WorkClass::Read).batch_count < MAX_READ_BATCH_COUNT
+                && self.batches.get_usage(BatchPool::Urgent).batch_count < MAX_URGENT_BATCH_COUNT
                 && queue.is_urgent
                 && !self.queue.has_ready(queue)
                 && (queue.demotion.is_none() || self.can_reserve_batch(true)),

@@ -73,7 +73,7 @@ pub enum AttemptFailure {
 #[derive(Debug, PartialEq, Eq)]
 pub enum RepairAction {
     StartBatch(BatchPlan),
-    /// `retried_count` segments of the batch restart, from a faster source or as reads. Any others were cancelled.
+    /// `retried_count` segments of the batch restart, from a faster source or as priority repairs. Any others were cancelled.
     AbortBatch {
         batch: BatchId,
         retried_count: usize,

@@ -1,6 +1,6 @@
 //! Forms the next batch from the ready segments.
 
-use super::batches::RepairBatch;
+use super::batches::{BatchPool, RepairBatch};
 use super::queue::{Demotion, QueuedSegment, ReadyQueue, SegmentState};
 use super::{BatchPlan, RepairAction, RepairMethod, Scheduler};
 use coravel_chain::{MAX_BATCH_ITEM_COUNT, MAX_BATCH_SIZE, Source};
@@ -10,9 +10,9 @@ use rand::{SeedableRng, rngs::SmallRng};
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// Batches of urgent segments that run as reads, beside `max_in_flight`. The others run as repairs,
-/// so that the loss of a second operator does not put a whole rebuild ahead of uploads.
-pub(super) const MAX_READ_BATCH_COUNT: usize = 4;
+/// Batches of urgent segments that run as priority repairs, beside `max_in_flight`. The others are
+/// regular, so that the loss of a second operator does not give a whole rebuild that class.
+pub(super) const MAX_URGENT_BATCH_COUNT: usize = 4;
 /// Holds two projections of full segments. `MAX_BATCH_SIZE` halves the chains in the buffer budget,
 /// which leaves helpers idle unless the target's disk is the limit (journal/repair-scheduling.md).
 const MAX_SCHEDULED_SIZE: u64 = 17 << 19;
@@ -38,8 +38,8 @@ impl Scheduler {
             unreachable!("group {group} is in the rotation without a ready segment");
         };
         let is_retry = queue.demotion == Some(Demotion::SegmentFailed);
-        let may_run_as_read = is_urgent && (is_reserved || !is_retry);
-        let Some((class, max_size)) = self.find_capacity(first.size, may_run_as_read) else {
+        let may_use_urgent_pool = is_urgent && (is_reserved || !is_retry);
+        let Some((pool, max_size)) = self.find_capacity(first.size, may_use_urgent_pool) else {
             return;
         };
         let first_id = first.segment.descriptor.id;
@@ -59,7 +59,7 @@ impl Scheduler {
         };
         // Copies leave capacity for one chain, which shows whether the previous owner is slow.
         let is_copy = matches!(source, Some(Source::PreviousOwner(_)));
-        if is_copy && class == WorkClass::Repair && !self.has_capacity(2, max_size.max(size)) {
+        if is_copy && pool == BatchPool::Regular && !self.has_capacity(2, max_size.max(size)) {
             return;
         }
         if source.is_none() {
@@ -69,6 +69,10 @@ impl Scheduler {
             }
         }
         let is_rate_limited = !is_urgent && self.config.max_bytes_per_second > 0;
+        let class = match pool {
+            BatchPool::Urgent => WorkClass::PriorityRepair,
+            BatchPool::Regular => WorkClass::Repair,
+        };
         let segment_ids = segments.iter().map(|segment| segment.descriptor.id);
         let id = self.batches.add_batch(RepairBatch {
             group,
@@ -77,6 +81,7 @@ impl Scheduler {
             source,
             omitted_slot,
             segments: segment_ids.clone().collect(),
+            pool,
             class,
             size,
             is_rate_limited,
@@ -105,7 +110,7 @@ impl Scheduler {
     }
 
     /// Returns the group and the queue of the next batch, and whether it is a reserved one.
-    /// Demoted segments get one batch per class, and the capacity that no other segment needs.
+    /// Demoted segments get one batch per pool, and the capacity that no other segment needs.
     fn select_group(&self) -> Option<(GroupId, ReadyQueue, bool)> {
         let find_group = |is_urgent, demotion, is_reserved| {
             let queue = ReadyQueue {
@@ -121,19 +126,19 @@ impl Scheduler {
                 .find_map(|demotion| find_group(is_urgent, Some(demotion), true))
                 .or_else(|| find_group(is_urgent, None, false))
         };
-        let count_batches = |class| self.batches.get_usage(class).batch_count;
-        let find_stalled_read = || {
+        let count_batches = |pool| self.batches.get_usage(pool).batch_count;
+        let find_stalled_urgent = || {
             find_group(true, Some(Demotion::GroupStalled), false)
-                .filter(|_| count_batches(WorkClass::Read) < MAX_READ_BATCH_COUNT)
+                .filter(|_| count_batches(BatchPool::Urgent) < MAX_URGENT_BATCH_COUNT)
         };
         let find_demoted = |demotion| {
             [true, false]
                 .into_iter()
                 .find_map(|is_urgent| find_group(is_urgent, Some(demotion), false))
-                .filter(|_| count_batches(WorkClass::Repair) < self.demoted_batch_limit)
+                .filter(|_| count_batches(BatchPool::Regular) < self.demoted_batch_limit)
         };
         find_preferred(true)
-            .or_else(find_stalled_read)
+            .or_else(find_stalled_urgent)
             .or_else(|| find_preferred(false))
             .or_else(|| find_demoted(Demotion::GroupStalled))
             .or_else(|| {
@@ -156,23 +161,27 @@ impl Scheduler {
 
     pub(super) fn can_reserve_batch(&self, is_urgent: bool) -> bool {
         if is_urgent {
-            let usage = self.batches.get_usage(WorkClass::Read);
-            return usage.reserved_count == 0 && usage.batch_count < MAX_READ_BATCH_COUNT;
+            let usage = self.batches.get_usage(BatchPool::Urgent);
+            return usage.reserved_count == 0 && usage.batch_count < MAX_URGENT_BATCH_COUNT;
         }
         // The reserved batch must leave the capacity of two batches, which a copy requires.
-        self.batches.get_usage(WorkClass::Repair).reserved_count == 0
+        self.batches.get_usage(BatchPool::Regular).reserved_count == 0
             && self.config.max_in_flight.get() > 2
     }
 
-    /// Returns the class and the size limit of a batch whose first projection has `first_size`.
-    fn find_capacity(&self, first_size: u64, may_run_as_read: bool) -> Option<(WorkClass, u64)> {
+    /// Returns the pool and the size limit of a batch whose first projection has `first_size`.
+    fn find_capacity(
+        &self,
+        first_size: u64,
+        may_use_urgent_pool: bool,
+    ) -> Option<(BatchPool, u64)> {
         let divisor = 2 * u64::from(self.config.max_in_flight.get());
         // Batches shrink with the remaining work, so that all of them end at about the same time.
         let mut max_size = MAX_SCHEDULED_SIZE.min(self.queue.get_active_bytes() / divisor);
-        if may_run_as_read
-            && self.batches.get_usage(WorkClass::Read).batch_count < MAX_READ_BATCH_COUNT
+        if may_use_urgent_pool
+            && self.batches.get_usage(BatchPool::Urgent).batch_count < MAX_URGENT_BATCH_COUNT
         {
-            return Some((WorkClass::Read, max_size));
+            return Some((BatchPool::Urgent, max_size));
         }
         // Each batch costs a seek at five disks and a flush (journal/hard-disks.md).
         if self.is_disk_slow {
@@ -183,12 +192,12 @@ impl Scheduler {
         let max_size = max_size.min(self.config.max_buffer_bytes);
         // A batch waits for its full size. Filling each remainder would fragment the budget.
         self.has_capacity(1, max_size.max(first_size))
-            .then_some((WorkClass::Repair, max_size))
+            .then_some((BatchPool::Regular, max_size))
     }
 
     /// Returns whether `count` more batches of `size` bytes fit. The first always does.
     fn has_capacity(&self, count: usize, size: u64) -> bool {
-        let usage = self.batches.get_usage(WorkClass::Repair);
+        let usage = self.batches.get_usage(BatchPool::Regular);
         usage.batch_count == 0
             || (usage.batch_count + count <= self.config.max_in_flight.get() as usize
                 && usage.size + count as u64 * size <= self.config.max_buffer_bytes)

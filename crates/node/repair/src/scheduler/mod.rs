@@ -60,7 +60,7 @@ pub struct Scheduler {
     reservation_orders: [[Demotion; 2]; 2],
     /// Groups of which a batch has stalled, and none has ended without a stall since.
     stalled_groups: BTreeSet<GroupId>,
-    /// Demoted segments use free capacity only up to this many batches of class Repair. Batches
+    /// Demoted segments use free capacity only up to this many regular batches. Batches
     /// that share a saturated disk would otherwise all reach `stall_timeout`, again and again.
     demoted_batch_limit: usize,
     /// How many more batches that limit admits when all are next throttled.

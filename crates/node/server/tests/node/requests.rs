@@ -390,3 +390,40 @@ async fn administrator_delivers_a_signed_revocation_without_the_catalog() {
         .unwrap();
     assert!(!node.accepts_caller(GATEWAY).await);
 }
+
+/// A target chooses its connection, and could otherwise displace the helper's reads.
+#[tokio::test]
+async fn batch_on_a_read_connection_is_served_as_a_priority_repair() {
+    let cluster = Cluster::start();
+    let node = cluster.start_node(0, |_| {}).await;
+    let projection = node.store_segment(1).await;
+    let target = cluster.start_node(1, |_| {}).await.id;
+    cluster.assign_group(target, &[node.id]);
+    let sum_read_bytes = |class: &str| {
+        let prefixes = [
+            format!(r#"coravel_disk_bytes_total{{class="{class}",operation="read"}} "#),
+            format!(r#"coravel_disk_cached_bytes_total{{class="{class}"}} "#),
+        ];
+        let text = node.get_metrics_text();
+        let find_value = |prefix| text.lines().find_map(|line| line.strip_prefix(prefix));
+        let values = prefixes.iter().map(|prefix| find_value(prefix).unwrap());
+        values
+            .map(|value| value.parse::<u64>().unwrap())
+            .sum::<u64>()
+    };
+    let request = NodeRequest::RepairBatch(Box::new(BatchRequest {
+        items: vec![BatchItem::from_segment(projection.get_descriptor())],
+        method: RepairMethod::Copy,
+        map_version: cluster.get_map_version(),
+        window_size: 1 << 16,
+        mask_cipher: None,
+    }));
+    let mut stream = node.send_request(Identity::Node(target), &request).await;
+    let reply: NodeReply<()> = stream.receive_message().await.unwrap();
+    reply.unwrap();
+    while stream.receive_bytes().await.unwrap().is_some() {}
+    assert!(
+        sum_read_bytes("priority_repair")
+            >= projection.header.geometry.get_projection_size(SLOT) as u64
+    );
+}

@@ -131,13 +131,17 @@ fn segment_is_urgent_once_a_helper_lacks_a_block() {
     let classes: Vec<_> = model.plans.iter().map(|plan| plan.class).collect();
     assert_eq!(
         classes[..3],
-        [WorkClass::Repair, WorkClass::Read, WorkClass::Read]
+        [
+            WorkClass::Repair,
+            WorkClass::PriorityRepair,
+            WorkClass::PriorityRepair
+        ]
     );
     let by_stripes = model
         .plans
         .iter()
         .find(|plan| matches!(plan.method, RepairMethod::Stripes(_)));
-    assert_eq!(by_stripes.unwrap().class, WorkClass::Read);
+    assert_eq!(by_stripes.unwrap().class, WorkClass::PriorityRepair);
 }
 
 #[test]
@@ -216,7 +220,7 @@ fn previous_owner_that_is_down_does_not_count_as_a_projection() {
     });
     model.run_to_completion();
     let classes: Vec<_> = model.plans.iter().map(|plan| plan.class).collect();
-    assert_eq!(classes, [WorkClass::Repair, WorkClass::Read]);
+    assert_eq!(classes, [WorkClass::Repair, WorkClass::PriorityRepair]);
 }
 
 #[test]

@@ -151,7 +151,7 @@ fn slow_urgent_groups_keep_all_batches_of_class_read() {
         model.run_for(seconds);
         let plans = model
             .list_running_plans()
-            .filter(|plan| plan.class == WorkClass::Read);
+            .filter(|plan| plan.class == WorkClass::PriorityRepair);
         Vec::from_iter(plans.map(|plan| plan.id))
     };
     assert_eq!(

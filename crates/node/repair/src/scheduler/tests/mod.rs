@@ -99,7 +99,7 @@ fn batch_is_aborted_when_its_last_segment_is_cancelled() {
 }
 
 #[test]
-fn segments_with_four_projections_go_first_as_reads_and_without_the_rate_limit() {
+fn segments_with_four_projections_go_first_with_priority_and_without_the_rate_limit() {
     let config = RepairConfig {
         max_bytes_per_second: 1,
         ..RepairConfig::default()
@@ -119,7 +119,7 @@ fn segments_with_four_projections_go_first_as_reads_and_without_the_rate_limit()
         let is_urgent = model.get_helper(segment, 0) == down_node;
         assert_eq!(model.pending.contains_key(&segment), !is_urgent);
     }
-    assert_eq!(model.plans[plan_count].class, WorkClass::Read);
+    assert_eq!(model.plans[plan_count].class, WorkClass::PriorityRepair);
 }
 
 #[test]
@@ -169,6 +169,6 @@ fn helper_that_lags_in_one_group_makes_no_other_group_urgent() {
         .map(|plan| (plan.segments[0].descriptor.id.group.0, plan.class));
     assert_eq!(
         Vec::from_iter(classes),
-        [(1, WorkClass::Read), (0, WorkClass::Repair)]
+        [(1, WorkClass::PriorityRepair), (0, WorkClass::Repair)]
     );
 }

@@ -380,7 +380,7 @@ impl Model {
         );
         assert!(
             self.running.len() - count <= 4,
-            "{} batches run as reads",
+            "{} batches run as priority repairs",
             self.running.len() - count
         );
     }
