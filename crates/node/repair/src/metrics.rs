@@ -8,9 +8,11 @@ pub(crate) struct RepairMetrics {
     pub in_flight: Gauge,
     pub receiving: Gauge,
     pub uncommitted_bytes: Gauge,
+    pub required_rate: Gauge,
     pub restored_bytes: Counter,
     pub received_bytes: Counter,
     pub batches: Counter,
+    pub priority_batches: Counter,
     attempts: Family<[(&'static str, &'static str); 1], Counter>,
 }
 
@@ -22,6 +24,7 @@ impl RepairMetrics {
             ("repair_attempts_in_flight", "Attempts with this node as the target", &metrics.in_flight),
             ("repair_receiving_attempts", "Attempts whose batch has received its first block", &metrics.receiving),
             ("repair_uncommitted_bytes", "Bytes that the attempts in flight have received", &metrics.uncommitted_bytes),
+            ("repair_required_bytes_per_second", "The rate below which batches get priority", &metrics.required_rate),
         ] {
             registry.register(name, help, gauge.clone());
         }
@@ -29,6 +32,7 @@ impl RepairMetrics {
             ("repair_restored_bytes", "Verified and committed bytes", &metrics.restored_bytes),
             ("repair_received_bytes", "Bytes received as the target", &metrics.received_bytes),
             ("repair_batches", "Batches started as the target", &metrics.batches),
+            ("repair_priority_batches", "Those that were urgent or behind the required rate", &metrics.priority_batches),
         ] {
             registry.register(name, help, counter.clone());
         }

@@ -21,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::num::NonZeroU64;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::sync::{Mutex, mpsc};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -57,6 +58,7 @@ pub(crate) struct RepairContext {
     pub rate_limiter: Option<RateLimiter>,
     pub config: RepairConfig,
     pub verifications: VerificationQueue,
+    deadline_bytes_per_second: AtomicU64,
     nodes: NodeClient,
     /// Holds a few events per pending segment at most.
     sender: mpsc::UnboundedSender<RepairEvent>,
@@ -120,6 +122,7 @@ impl Repairer {
             rate_limiter: NonZeroU64::new(config.max_bytes_per_second).map(RateLimiter::new),
             config,
             verifications: VerificationQueue::default(),
+            deadline_bytes_per_second: AtomicU64::new(0),
             nodes,
             sender,
             receiver: Mutex::new(receiver),
@@ -142,6 +145,13 @@ impl Repairer {
     /// Returns the bytes that the attempts in flight have received.
     pub fn get_uncommitted_bytes(&self) -> u64 {
         self.0.metrics.uncommitted_bytes.get().max(0) as u64
+    }
+
+    /// Sets the rate at which the whole backlog ends by its deadline.
+    pub fn set_deadline_rate(&self, bytes_per_second: u64) {
+        self.0
+            .deadline_bytes_per_second
+            .store(bytes_per_second, Ordering::Relaxed);
     }
 
     /// Lets repairs in `group` copy from `node`, which the map no longer lists as a source.
@@ -248,6 +258,13 @@ impl<Host: RepairHost> Driver<Host> {
         if now >= self.next_tick {
             self.next_tick = now + PROGRESS_INTERVAL;
             self.scheduler.set_disk_slow(self.host.is_disk_slow());
+            let rate = self
+                .context
+                .deadline_bytes_per_second
+                .load(Ordering::Relaxed);
+            self.scheduler.set_deadline_rate(rate);
+            let required_rate = self.scheduler.get_required_rate() as i64;
+            self.context.metrics.required_rate.set(required_rate);
             for (&batch, (control, _)) in &self.batches {
                 self.scheduler
                     .handle_event(control.build_progress_event(batch), now);
@@ -292,6 +309,9 @@ impl<Host: RepairHost> Driver<Host> {
                 self.batches
                     .insert(id, (control, context.spawn_task(class, task)));
                 context.metrics.batches.inc();
+                if class == WorkClass::PriorityRepair {
+                    context.metrics.priority_batches.inc();
+                }
             }
             RepairAction::AbortBatch {
                 batch,

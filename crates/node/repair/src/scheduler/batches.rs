@@ -118,6 +118,18 @@ impl BatchTable {
             .all(|batch| batch.is_rate_limited && batch.is_throttled)
     }
 
+    /// Returns whether a batch runs, and none waits for `max_bytes_per_second`.
+    pub fn is_running_unthrottled(&self) -> bool {
+        !self.batches.is_empty() && self.batches.values().all(|batch| !batch.is_throttled)
+    }
+
+    pub fn count_priority_batches(&self) -> usize {
+        let batches = self.batches.values();
+        batches
+            .filter(|batch| batch.class == WorkClass::PriorityRepair)
+            .count()
+    }
+
     pub fn get_usage(&self, pool: BatchPool) -> PoolUsage {
         self.usages[pool as usize]
     }

@@ -56,6 +56,7 @@ impl Scheduler {
             size: received_bytes.saturating_sub(sampled_bytes),
             duration: now - sampled_at,
         };
+        self.rate_lag.record_received_bytes(sample.size);
         // The rate limit applies from the first block on, and the commit follows the last one.
         let waits_for_target =
             received_bytes >= batch.size || (batch.is_rate_limited && received_bytes > 0);
@@ -66,6 +67,9 @@ impl Scheduler {
         batch.max_idle_duration = batch.max_idle_duration.max(idle_duration);
         if idle_duration >= self.config.stall_timeout / 2 {
             (self.demoted_batch_limit, self.demoted_limit_increment) = (1, 1);
+            if batch.class == WorkClass::PriorityRepair {
+                self.rate_lag.record_stall();
+            }
         }
         if idle_duration >= STARVATION_TIMEOUT {
             self.is_urgency_stale |= self.stalled_groups.insert(batch.group);
@@ -106,12 +110,15 @@ impl Scheduler {
         self.slow_nodes
             .extend(slow_node.map(|node| (node, now + SLOW_NODE_OMISSION)));
         let is_attempt = slow_node.is_some() || self.needs_promotion(id, now) == Some(true);
-        if is_attempt || self.needs_preemption(id, now) {
-            let segments = self
-                .batches
-                .remove_batch(id)
-                .map(|batch| batch.segments)
-                .unwrap_or_default();
+        let needs_priority = self.needs_priority_restart(id, now);
+        if needs_priority {
+            self.rate_lag.record_start(now);
+        }
+        if (is_attempt || needs_priority || self.needs_preemption(id, now))
+            && let Some(batch) = self.batches.remove_batch(id)
+        {
+            self.rate_lag.record_discarded_bytes(batch.last_sample.1);
+            let segments = batch.segments;
             let retried_count = segments.len();
             for segment in segments {
                 if is_attempt {
@@ -248,6 +255,7 @@ impl Scheduler {
         let group = batch.group;
         if failure.is_none() && batch.max_idle_duration < self.config.stall_timeout / 3 {
             self.demoted_batch_limit = self.demoted_batch_limit.saturating_add(1);
+            self.rate_lag.record_timely_end();
         }
         if failure.is_none() && batch.max_idle_duration < STARVATION_TIMEOUT {
             self.is_urgency_stale |= self.stalled_groups.remove(&group);

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 pub(super) const MAX_URGENT_BATCH_COUNT: usize = 4;
 /// Holds two projections of full segments. `MAX_BATCH_SIZE` halves the chains in the buffer budget,
 /// which leaves helpers idle unless the target's disk is the limit (journal/repair-scheduling.md).
-const MAX_SCHEDULED_SIZE: u64 = 17 << 19;
+pub(super) const MAX_SCHEDULED_SIZE: u64 = 17 << 19;
 /// Batches for a slow disk grow only while this many fit in the buffer budget.
 const MIN_LONG_BATCH_COUNT: u64 = 8;
 
@@ -69,10 +69,12 @@ impl Scheduler {
             }
         }
         let is_rate_limited = !is_urgent && self.config.max_bytes_per_second > 0;
-        let class = match pool {
-            BatchPool::Urgent => WorkClass::PriorityRepair,
-            BatchPool::Regular => WorkClass::Repair,
+        let class = if pool == BatchPool::Urgent || (!is_retry && self.needs_priority_batch()) {
+            WorkClass::PriorityRepair
+        } else {
+            WorkClass::Repair
         };
+        self.rate_lag.record_start(now);
         let segment_ids = segments.iter().map(|segment| segment.descriptor.id);
         let id = self.batches.add_batch(RepairBatch {
             group,
@@ -135,7 +137,10 @@ impl Scheduler {
             [true, false]
                 .into_iter()
                 .find_map(|is_urgent| find_group(is_urgent, Some(demotion), false))
-                .filter(|_| count_batches(BatchPool::Regular) < self.demoted_batch_limit)
+                .filter(|_| {
+                    count_batches(BatchPool::Regular) < self.demoted_batch_limit
+                        || (demotion == Demotion::GroupStalled && self.needs_priority_batch())
+                })
         };
         find_preferred(true)
             .or_else(find_stalled_urgent)

@@ -2,7 +2,8 @@
 //!
 //! The scheduler performs no I/O and reads no clock. Its caller passes each event to
 //! `handle_event`, carries out `poll_action` until it returns `None`, and polls again at
-//! `get_next_wakeup`. It sets no rate: the disk, the CPU and the link serve other work first.
+//! `get_next_wakeup`. The disk, the CPU and the link serve other work first, except as
+//! `required_rate` demands.
 
 mod batches;
 mod completion;
@@ -10,11 +11,13 @@ mod events;
 mod formation;
 mod history;
 mod queue;
+mod required_rate;
 mod selection;
 #[cfg(test)]
 mod tests;
 
 pub use events::*;
+pub use required_rate::MIN_REQUIRED_BYTES_PER_SECOND;
 
 use crate::RepairConfig;
 use batches::BatchTable;
@@ -23,6 +26,7 @@ use coravel_protocol::query::LiveSegment;
 use coravel_types::{ClusterMap, GroupId, Identity, NodeId, SLOT_COUNT, SegmentId, Slot};
 use queue::{Demotion, QueuedSegment, ReadyQueue, SegmentQueue, SegmentState};
 use rand::{SeedableRng, rngs::SmallRng};
+use required_rate::RateLag;
 use selection::{GroupSources, Preferences};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -74,6 +78,8 @@ pub struct Scheduler {
     /// Whether a change of reachability, hints or `stalled_groups` may have changed a segment's queue.
     is_urgency_stale: bool,
     is_disk_slow: bool,
+    deadline_bytes_per_second: u64,
+    rate_lag: RateLag,
     rng: SmallRng,
 }
 
@@ -105,6 +111,8 @@ impl Scheduler {
             active_since: None,
             is_urgency_stale: true,
             is_disk_slow: false,
+            deadline_bytes_per_second: 0,
+            rate_lag: RateLag::default(),
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -194,6 +202,7 @@ impl Scheduler {
         {
             self.make_ready(id, now);
         }
+        self.update_rate_lag(now);
         self.apply_samples(now);
         if std::mem::take(&mut self.is_urgency_stale) {
             self.update_urgency(now);

@@ -3,6 +3,7 @@
 mod faults;
 mod isolation;
 mod model;
+mod required_rate;
 mod speed;
 
 use crate::RepairConfig;
@@ -123,12 +124,12 @@ fn segments_with_four_projections_go_first_with_priority_and_without_the_rate_li
 }
 
 #[test]
-fn saturated_cluster_restores_only_the_segments_with_four_projections() {
+fn saturated_cluster_restores_segments_with_four_projections_beyond_the_required_rate() {
     let mut model = build_model(0);
     model.is_saturated = true;
     model.add_segments(100, LARGE_SIZE, GROUP_COUNT);
     model.run_for(10.0);
-    assert_eq!((model.pending.len(), model.received_bytes), (100, 0.0));
+    assert!(model.received_bytes < 10.0 * MIN_REQUIRED_BYTES_PER_SECOND as f64);
     model.edit_cluster(|_, hints| hints.down_nodes.extend(list_nodes(0)));
     assert!(model.run_to_completion() < 30.0);
 }

@@ -379,9 +379,9 @@ impl Model {
             "size={size}"
         );
         assert!(
-            self.running.len() - count <= 4,
-            "{} batches run as priority repairs",
-            self.running.len() - count
+            self.running.len() <= self.config.max_in_flight.get() as usize + 4,
+            "{} batches run",
+            self.running.len()
         );
     }
 

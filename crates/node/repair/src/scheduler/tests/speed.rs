@@ -136,7 +136,7 @@ fn target_with_a_slow_disk_restarts_a_batch_for_a_slow_helper_but_not_for_its_qu
     assert!(count_restarts(10.0) > 0);
 }
 
-/// Returns how many of 30 short rebuilds onto a slow disk end in 10 s, beside a capped operator.
+/// Returns how many of 300 short rebuilds onto a slow disk end in 10 s, beside a capped operator.
 fn count_fast_rebuilds() -> usize {
     let is_fast = |seed: &u64| {
         let mut model = build_model(*seed);
@@ -145,19 +145,19 @@ fn count_fast_rebuilds() -> usize {
         model.add_segments(28, LARGE_SIZE, GROUP_COUNT);
         model.run_to_completion() < 10.0
     };
-    (0..30).filter(is_fast).count()
+    (0..300).filter(is_fast).count()
 }
 
 #[test]
 fn target_with_a_slow_disk_usually_leaves_a_capped_operator_in_a_short_rebuild() {
     let fast_count = count_fast_rebuilds();
-    assert!(fast_count >= 24, "fast_count={fast_count}");
+    assert!(fast_count >= 240, "fast_count={fast_count}");
 }
 
 #[test]
 #[should_panic = "known issue"]
 fn target_with_a_slow_disk_always_leaves_a_capped_operator_in_a_short_rebuild() {
-    assert_eq!(count_fast_rebuilds(), 30, "known issue: a slow rebuild");
+    assert_eq!(count_fast_rebuilds(), 300, "known issue: a slow rebuild");
 }
 
 #[test]
