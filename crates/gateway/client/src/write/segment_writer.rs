@@ -1,7 +1,7 @@
 //! Encodes one segment as its bytes arrive, and repeats it under a new ID if it loses its quorum.
 
 use super::placement::{GroupChoice, list_owners, run_placement};
-use super::transfer::{TransferProgress, TransferSet};
+use super::transfer::{BacklogLimits, TransferProgress, TransferSet};
 use crate::admission::get_current_tenant;
 use crate::health::{NodeMonitor, SlotNode};
 use crate::lease::{Lease, WriteLease};
@@ -21,9 +21,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-/// The most bytes in one data message, unless a single block is larger. With the default stripe
-/// size it holds four data blocks, the key block and a record block (journal/writes.md).
-const MAX_BATCH_SIZE: usize = 272 << 10;
 /// Consecutive attempts that send no further batch.
 const MAX_ATTEMPT_COUNT: u32 = 4;
 /// The delay before another attempt after busy nodes. The write keeps its position among the running ones.
@@ -32,7 +29,7 @@ const BUSY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration:
 /// load it (journal/upload-cost.md).
 const MAX_CACHED_SEGMENT_SIZE: usize = 4 << 20;
 /// Bounds the plaintext and the backlog of `copy_segment`.
-const MAX_COPY_BUFFER_SIZE: usize = 2 << 20;
+const MAX_COPY_BUFFER_SIZE: usize = 6 << 20;
 
 /// A segment that is durable on five or six nodes.
 #[derive(Clone)]
@@ -62,6 +59,7 @@ pub(super) struct SegmentWriter {
     partial_stripe: Option<PlaintextBuffer>,
     /// The leading `stripes` that have been emptied. Another attempt must read them back.
     discarded_count: usize,
+    limits: BacklogLimits,
     attempt: Attempt,
     attempt_count: u32,
 }
@@ -106,6 +104,7 @@ impl SegmentWriter {
             stripes,
             partial_stripe: None,
             discarded_count: 0,
+            limits: BacklogLimits::DEFAULT,
             attempt,
             attempt_count: 1,
         })
@@ -115,12 +114,35 @@ impl SegmentWriter {
         self.data_size - self.written_size
     }
 
-    /// Returns the size of the retained plaintext, and of the batches that the slowest node lacks.
-    pub fn get_buffered_size(&self) -> usize {
+    pub fn get_plaintext_size(&self) -> usize {
         let stripe_count =
             self.stripes.len() - self.discarded_count + usize::from(self.partial_stripe.is_some());
         (stripe_count * self.geometry.get_stripe_data_size()).min(self.data_size)
-            + self.attempt.transfers.get_max_backlog_count() * MAX_BATCH_SIZE
+    }
+
+    /// Returns what the slowest node lacks, and what the other five can lack under `limits`.
+    pub fn compute_backlog_size(&self, limits: BacklogLimits) -> usize {
+        self.attempt.transfers.get_max_backlog_size() + limits.compute_max_size(self.geometry)
+    }
+
+    /// Returns the memory that the writer needs to continue as it is.
+    pub fn get_buffered_size(&self) -> usize {
+        self.get_plaintext_size() + self.compute_backlog_size(self.limits)
+    }
+
+    /// Keeps the buffers within `max_size`. It first gives up large batches, then the plaintext for
+    /// another attempt, and last a sixth transfer that lags.
+    pub fn limit_buffers(&mut self, max_size: usize) {
+        self.limits = BacklogLimits::DEFAULT;
+        if self.get_buffered_size() > max_size {
+            self.limits = BacklogLimits::MIN;
+        }
+        if self.get_buffered_size() > max_size {
+            self.discard_sent_stripes();
+        }
+        if self.get_buffered_size() > max_size {
+            self.attempt.transfers.cancel_lagging_transfer();
+        }
     }
 
     pub fn has_discarded_stripes(&self) -> bool {
@@ -129,7 +151,7 @@ impl SegmentWriter {
 
     /// Frees the plaintext that has been encoded. After a loss of the quorum, the segment is then
     /// finished on four nodes, and copied from them.
-    pub fn discard_sent_stripes(&mut self) {
+    fn discard_sent_stripes(&mut self) {
         let sent_count = self.attempt.encoder.get_next_stripe().saturating_sub(1);
         for stripe in &mut self.stripes[self.discarded_count..sent_count] {
             *stripe = Bytes::new();
@@ -137,13 +159,6 @@ impl SegmentWriter {
             self.attempt.transfers.allow_readable_quorum();
         }
         self.discarded_count = sent_count;
-    }
-
-    /// Cancels a sixth transfer whose unsent batches take the buffered size beyond `max_size`.
-    pub fn limit_backlog(&mut self, max_size: usize) {
-        if self.get_buffered_size() > max_size {
-            self.attempt.transfers.cancel_lagging_transfer();
-        }
     }
 
     /// `bytes` must not be longer than the remaining size. `share_stripe` gets each stripe that they complete.
@@ -178,7 +193,7 @@ impl SegmentWriter {
             }
             let next_stripe = self.attempt.encoder.get_next_stripe();
             while is_stripe_complete
-                && let Err(error) = self.attempt.send_batches(&self.stripes).await
+                && let Err(error) = self.attempt.send_batches(&self.stripes, self.limits).await
             {
                 self.attempt = self.start_next_attempt(error).await?;
             }
@@ -223,10 +238,7 @@ impl SegmentWriter {
         let mut reader = source.open_reader(&self.client)?;
         while let Some(chunk) = reader.read_chunk().await? {
             self.write_bytes(&chunk, |_| {}).await?;
-            if self.get_buffered_size() > MAX_COPY_BUFFER_SIZE {
-                self.discard_sent_stripes();
-                self.limit_backlog(MAX_COPY_BUFFER_SIZE);
-            }
+            self.limit_buffers(MAX_COPY_BUFFER_SIZE);
         }
         self.finish_attempts(record).await
     }
@@ -244,7 +256,7 @@ impl SegmentWriter {
             .push(PlaintextBuffer::copy_from_bytes(&record.to_bytes()).into_bytes());
         loop {
             self.lease.record_stored_segment(self.attempt.segment);
-            match self.attempt.finish(&self.stripes).await {
+            match self.attempt.finish(&self.stripes, self.limits).await {
                 Ok((descriptor, progress)) => {
                     self.client.0.metrics.segment_writes.inc();
                     self.client
@@ -331,15 +343,15 @@ impl Attempt {
     }
 
     /// Encodes and sends every unsent batch whose plaintext is wholly in `stripes`.
-    async fn send_batches(&mut self, stripes: &[Bytes]) -> Result<()> {
+    async fn send_batches(&mut self, stripes: &[Bytes], limits: BacklogLimits) -> Result<()> {
         let geometry = self.encoder.get_geometry();
         let unsent = self.encoder.get_next_stripe()..geometry.get_stripe_count();
         let batches =
-            geometry.split_into_batches(Slot::ALL[SLOT_COUNT - 1], unsent, MAX_BATCH_SIZE);
+            geometry.split_into_batches(Slot::ALL[SLOT_COUNT - 1], unsent, limits.batch_size);
         for batch in batches.take_while(|batch| batch.end <= stripes.len() + 1) {
             let is_last = batch.end == geometry.get_stripe_count();
             let messages = self.encode_batch(batch, stripes)?;
-            self.transfers.send_batch(messages, is_last).await?;
+            self.transfers.send_batch(messages, is_last, limits).await?;
         }
         Ok(())
     }
@@ -368,8 +380,12 @@ impl Attempt {
         Ok(messages)
     }
 
-    async fn finish(mut self, stripes: &[Bytes]) -> Result<(SegmentDescriptor, TransferProgress)> {
-        self.send_batches(stripes).await?;
+    async fn finish(
+        mut self,
+        stripes: &[Bytes],
+        limits: BacklogLimits,
+    ) -> Result<(SegmentDescriptor, TransferProgress)> {
+        self.send_batches(stripes, limits).await?;
         let geometry = self.encoder.get_geometry();
         let digests = self.encoder.finish();
         let descriptor = SegmentDescriptor {

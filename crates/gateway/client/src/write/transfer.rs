@@ -16,7 +16,7 @@ use coravel_runtime::Buffer;
 use coravel_transport::{MIN_BULK_SIZE, Stream, StreamOptions, TransportError, batch_writes};
 use coravel_types::{
     DiskIncarnation, Geometry, ProjectionDigests, ProjectionHeader, ROW_COUNT, SLOT_COUNT,
-    SegmentId, WRITE_QUORUM, WorkClass,
+    SegmentId, Slot, WRITE_QUORUM, WorkClass,
 };
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -27,12 +27,39 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
-/// The encoder waits until five transfers have at most this many unsent batches.
-const MAX_BACKLOG_COUNT: usize = 2;
 /// With more open uploads to a node, its one serial thread may be what they wait for.
 const MAX_SERIAL_UPLOAD_COUNT: u32 = 16;
 /// How long a sixth transfer may continue after the quorum.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How far the encoder may run ahead of the nodes.
+#[derive(Clone, Copy)]
+pub(super) struct BacklogLimits {
+    /// The most bytes in one data message, unless a single block is larger.
+    pub batch_size: usize,
+    /// The encoder waits until five transfers have at most this many unsent batches.
+    batch_count: usize,
+}
+
+impl BacklogLimits {
+    /// With the default stripe size, a batch holds four data blocks, the key block and a record block
+    /// (journal/writes.md).
+    pub const DEFAULT: Self = Self {
+        batch_size: 272 << 10,
+        batch_count: 2,
+    };
+    /// Fits in a write's smallest window, with one stripe of plaintext.
+    pub const MIN: Self = Self {
+        batch_size: 68 << 10,
+        batch_count: 1,
+    };
+
+    /// Returns the most unsent bytes of the five transfers for which the encoder waits.
+    pub fn compute_max_size(self, geometry: Geometry) -> usize {
+        let projection_size = geometry.get_projection_size(Slot::ALL[SLOT_COUNT - 1]);
+        WRITE_QUORUM * projection_size.min((self.batch_count + 1) * self.batch_size)
+    }
+}
 
 enum Message {
     Blocks(Buffer),
@@ -161,11 +188,11 @@ struct Transfer {
 pub(super) struct TransferSet {
     client: Client,
     segment: SegmentId,
-    geometry: Geometry,
     transfers: Vec<Transfer>,
     task: InlineTask,
     progress: TransferProgress,
-    batch_count: usize,
+    /// The size of each batch's largest message.
+    batch_sizes: Vec<usize>,
     /// `WRITE_QUORUM` until that is lost, and then `min_quorum`.
     quorum: usize,
     min_quorum: usize,
@@ -220,11 +247,10 @@ impl TransferSet {
         Self {
             client,
             segment,
-            geometry,
             transfers,
             task,
             progress,
-            batch_count: 0,
+            batch_sizes: Vec::new(),
             quorum: WRITE_QUORUM,
             min_quorum: WRITE_QUORUM,
             allows_early_timeout: false,
@@ -244,40 +270,48 @@ impl TransferSet {
     }
 
     /// Queues one data message per slot. The slowest of six nodes never delays the return.
-    pub async fn send_batch(&mut self, batch: [Buffer; SLOT_COUNT], is_last: bool) -> Result<()> {
+    pub async fn send_batch(
+        &mut self,
+        batch: [Buffer; SLOT_COUNT],
+        is_last: bool,
+        limits: BacklogLimits,
+    ) -> Result<()> {
+        let size = batch.iter().map(|message| message.len()).max();
+        self.batch_sizes.extend(size);
         let mut batch = batch.map(Some);
         for transfer in &self.transfers {
             if let Some(blocks) = batch[transfer.target.slot.to_index()].take() {
                 transfer.queue.push_message(Message::Blocks(blocks));
             }
         }
-        self.batch_count += 1;
+        let batch_count = self.batch_sizes.len();
         // The digests follow the only batch at once, and share its system call.
-        if is_last && self.batch_count == 1 {
+        if is_last && batch_count == 1 {
             return Ok(());
         }
         batch_writes(|| self.task.poll_now());
-        if self.batch_count > 1 {
+        if batch_count > 1 {
             tokio::task::yield_now().await;
         }
-        self.wait_for_quorum(self.batch_count.saturating_sub(MAX_BACKLOG_COUNT))
+        self.wait_for_quorum(batch_count.saturating_sub(limits.batch_count))
             .await
     }
 
-    /// Returns the number of unsent batches of the slowest transfer.
-    pub fn get_max_backlog_count(&self) -> usize {
+    /// Returns the unsent bytes of the slowest transfer.
+    pub fn get_max_backlog_size(&self) -> usize {
         let states = self.progress.states.borrow();
-        let backlog_counts = states.iter().map(|state| match state {
-            TransferState::Sending { sent_count } => self.batch_count.saturating_sub(*sent_count),
+        let backlog_sizes = states.iter().map(|state| match state {
+            TransferState::Sending { sent_count } => self.batch_sizes[*sent_count..].iter().sum(),
             _ => 0,
         });
-        backlog_counts.max().unwrap_or(0)
+        backlog_sizes.max().unwrap_or(0)
     }
 
-    /// Cancels a transfer with more than `MAX_BACKLOG_COUNT` unsent batches. After `send_batch`,
+    /// Cancels a transfer with more unsent batches than `BacklogLimits::DEFAULT`. After `send_batch`,
     /// only those beyond the quorum can have that many. The node's reconciliation restores the projection.
     pub fn cancel_lagging_transfer(&mut self) {
-        let min_sent_count = self.batch_count.saturating_sub(MAX_BACKLOG_COUNT);
+        let max_count = BacklogLimits::DEFAULT.batch_count;
+        let min_sent_count = self.batch_sizes.len().saturating_sub(max_count);
         for (state, transfer) in self.progress.states.borrow().iter().zip(&self.transfers) {
             if matches!(state, TransferState::Sending { sent_count } if *sent_count < min_sent_count)
                 && transfer.queue.close()
@@ -398,23 +432,15 @@ impl TransferSet {
     /// Charges an unfinished transfer to the borrowed memory, or cancels it if that is exhausted.
     /// The node's reconciliation then restores the projection.
     fn detach_last_transfer(self) {
+        let unsent_size = self.get_max_backlog_size();
         let (state, progress) = (&self.client.0, self.progress);
-        let unfinished = progress
-            .states
-            .borrow()
-            .iter()
-            .zip(self.transfers)
-            .find_map(|pair| match pair {
-                (TransferState::Sending { sent_count }, transfer) => Some((*sent_count, transfer)),
-                _ => None,
-            });
-        let lingering = unfinished.and_then(|(sent_count, transfer)| {
-            let projection_size = self.geometry.get_projection_size(transfer.target.slot);
-            let unsent_size = projection_size * (self.batch_count - sent_count) / self.batch_count;
-            let pool = &state.admission.memory.borrowed;
-            let reservation = pool.try_reserve(&Tenant::Internal, unsent_size).ok()?;
-            Some((self.task.into_handle(), reservation))
-        });
+        let is_sending = |state: &TransferState| matches!(state, TransferState::Sending { .. });
+        let is_unfinished = progress.states.borrow().iter().any(is_sending);
+        let pool = &state.admission.memory.borrowed;
+        let lingering = is_unfinished
+            .then(|| pool.try_reserve(&Tenant::Internal, unsent_size).ok())
+            .flatten()
+            .map(|reservation| (self.task.into_handle(), reservation));
         let incomplete_transfers = state.metrics.incomplete_transfers.clone();
         state.stragglers.spawn(async move {
             if let Some((task, _reservation)) = lingering {

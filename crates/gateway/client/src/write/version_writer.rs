@@ -1,6 +1,7 @@
 //! Cuts one version of an object or of a part into segments.
 
 use super::segment_writer::{SegmentWriter, StoredSegment};
+use super::transfer::BacklogLimits;
 use super::uncommitted_version::{ConfirmedSegment, UncommittedVersion};
 use super::version_order::VersionOrder;
 use crate::admission::{Direction, TransferPermit};
@@ -25,6 +26,8 @@ pub(crate) struct VersionWriter {
     current: SegmentWriter,
     /// The previous segment, while its nodes make it durable.
     finishing: Option<AbortOnDropHandle<Result<StoredSegment>>>,
+    /// The buffered size of `finishing` at its start.
+    finishing_size: usize,
     permit: TransferPermit,
     written_size: u64,
     /// The part of `MAX_SHARED_SIZE` that `permit` covers.
@@ -103,6 +106,7 @@ impl VersionWriter {
             order,
             current,
             finishing: None,
+            finishing_size: 0,
             permit,
             written_size: 0,
             shared_size: 0,
@@ -135,36 +139,47 @@ impl VersionWriter {
             self.current.write_bytes(head, &mut share_stripe).await?;
             self.written_size += head.len() as u64;
             bytes = tail;
-            self.charge_buffers(head.len());
+            self.permit.record_progress(head.len());
             if self.current.get_remaining_size() == 0 && self.written_size < expected {
                 self.start_next_segment().await?;
             }
+            self.charge_buffers().await?;
         }
         self.has_failed = false;
         Ok(self.shared_size)
     }
 
-    /// A write whose buffers exceed its share continues without the plaintext for another attempt,
-    /// and if necessary without its slowest node.
-    fn charge_buffers(&mut self, received_size: usize) {
-        let mut size = self.current.get_buffered_size();
-        if self
+    /// Charges the buffers, and the batches that a stall of all nodes would add to them. A write that
+    /// is granted less continues with fewer: see `SegmentWriter::limit_buffers`.
+    async fn charge_buffers(&mut self) -> Result<()> {
+        let is_finishing = self
             .finishing
             .as_ref()
-            .is_some_and(|task| !task.is_finished())
-        {
-            size += self.version.client.0.config.segment_size;
-        }
-        self.permit.record_progress(received_size);
+            .is_some_and(|task| !task.is_finished());
+        let finishing_size = if is_finishing { self.finishing_size } else { 0 };
         // The shared stripes are mostly the retained ones, so they are not charged twice.
-        let granted_size = self
-            .permit
-            .resize_window(size.max(self.get_max_shared_size()));
-        if granted_size < size {
-            self.current.discard_sent_stripes();
-            self.current.limit_backlog(granted_size);
+        let plaintext_size = finishing_size + self.current.get_plaintext_size();
+        let mut granted_size = self.permit.resize_window(
+            plaintext_size.max(self.get_max_shared_size())
+                + self.current.compute_backlog_size(BacklogLimits::DEFAULT),
+        );
+        let min_backlog_size = self.current.compute_backlog_size(BacklogLimits::MIN);
+        let max_shared_size = granted_size.saturating_sub(min_backlog_size);
+        if is_finishing && granted_size < plaintext_size + min_backlog_size {
+            self.join_finishing_segment().await?;
+        } else {
+            granted_size -= finishing_size;
         }
-        self.shared_size = self.get_max_shared_size().min(granted_size);
+        self.current.limit_buffers(granted_size);
+        self.shared_size = self.get_max_shared_size().min(max_shared_size);
+        Ok(())
+    }
+
+    async fn join_finishing_segment(&mut self) -> Result<()> {
+        if let Some(task) = self.finishing.take() {
+            self.version.stored.push(join_task(task).await?);
+        }
+        Ok(())
     }
 
     fn get_max_shared_size(&self) -> usize {
@@ -177,10 +192,9 @@ impl VersionWriter {
     }
 
     async fn start_next_segment(&mut self) -> Result<()> {
-        let version = &mut self.version;
-        if let Some(task) = self.finishing.take() {
-            version.stored.push(join_task(task).await?);
-        }
+        self.join_finishing_segment().await?;
+        self.finishing_size = self.current.get_buffered_size();
+        let version = &self.version;
         let index = version.stored.len();
         let record = version.build_record(index + 1);
         let next =
