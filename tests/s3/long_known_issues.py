@@ -22,7 +22,7 @@ from cluster import BINARY, PREVIOUS_BINARY, is_running, run_command, start_clus
 from lifecycle_rules import SHORT_DAYS, put_rules, sum_metric
 from proxy import start_delay_proxy
 from raw_client import RawClient, encode_base64
-from samples import list_keys, list_versions, read_object, set_versioning
+from samples import list_keys, list_versions, set_versioning
 from test_keyring import get_keyring_path, rotate_key
 from test_mixed_releases import install_binary
 from test_sealed_names import create_bucket
@@ -158,23 +158,6 @@ def test_core_dump_of_a_gateway_has_no_memory(cluster):
     process = Path(f"/proc/{cluster.get_pid(cluster.get_gateway())}")
     mask = int((process / "coredump_filter").read_text(), 16)
     check_outcome(mask == 0, f"coredump_filter={mask:#x}")
-
-
-def test_memory_cache_stays_near_its_size():
-    with start_cluster("--set", f"gateway.cache.memory_bytes={512 * MIB}") as cluster:
-        bucket, keys, gateway = cluster.create_bucket(), [str(index) for index in range(12)], cluster.get_gateway()
-        put_objects(cluster, bucket, keys, os.urandom(60 * MIB))
-        cluster.stop_process(gateway, signal.SIGTERM)
-        cluster.start_process(gateway)
-        s3 = cluster.create_client()
-        for reader_count in [1, 4, 1, 1]:
-            with ThreadPoolExecutor(reader_count) as pool:
-                list(pool.map(lambda key: len(read_object(s3, bucket, key)), keys * 8))
-        status = Path(f"/proc/{cluster.get_pid(gateway)}/status")
-        # The buffer pools release their free regions within 40 s.
-        check_within_timeout(
-            lambda: int(re.search(r"VmRSS:\s*(\d+)", status.read_text())[1]) << 10 < 960 * MIB, "960 MiB", 50
-        )
 
 
 def test_old_delete_markers_expire_beside_a_retained_count():

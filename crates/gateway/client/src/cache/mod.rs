@@ -3,12 +3,14 @@
 //! Segments are immutable and the lookup decides which ones a read needs, so no entry becomes stale.
 //! Every hit is authenticated like a decoded stripe, so absence and damage are both a miss.
 
+mod block_pool;
 mod directory;
 mod disk;
 mod segment_lru;
 mod sweep;
 
 use crate::{Client, ObjectName, Result};
+use block_pool::{BlockPool, StoredStripe, compute_memory_size};
 use bytes::Bytes;
 use coravel_runtime::PlaintextBuffer;
 use coravel_segment::{Keyring, SegmentDecoder};
@@ -26,8 +28,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use sweep::Sweeper;
 
-/// An estimate of the memory that indexes one stripe.
-const STRIPE_OVERHEAD: u64 = 256;
 /// The stripes that a read loads at once: its smallest window.
 const READ_AHEAD_COUNT: usize = 2;
 /// This many purged segments are refused, because a running read could insert them again.
@@ -35,26 +35,36 @@ const MAX_PURGED_COUNT: u64 = 1 << 18;
 
 pub(crate) struct StripeCache {
     state: Mutex<CacheState>,
+    memory_bytes: u64,
+    blocks: BlockPool,
     disk: Option<DiskTier>,
 }
 
 struct CacheState {
-    memory: SegmentLru<BTreeMap<usize, Bytes>>,
+    memory: SegmentLru<BTreeMap<usize, Arc<StoredStripe>>>,
     /// Each entry has the size 1.
     purged: SegmentLru<()>,
 }
 
 impl CacheState {
     /// Returns false if `segment` has been purged.
-    fn insert_stripe(&mut self, segment: SegmentId, index: usize, sealed: &Bytes) -> bool {
+    fn insert_stripe(
+        &mut self,
+        segment: SegmentId,
+        index: usize,
+        stripe: Option<StoredStripe>,
+    ) -> bool {
         if self.purged.contains_segment(segment) {
             return false;
         }
-        let get_size = |stripe: &Bytes| stripe.len() as u64 + STRIPE_OVERHEAD;
-        let (mut stripes, size) = self.memory.remove_segment(segment).unwrap_or_default();
-        let replaced = stripes.insert(index, sealed.clone());
-        let size = size + get_size(sealed) - replaced.as_ref().map_or(0, get_size);
-        self.memory.insert_segment(segment, stripes, size);
+        if let Some(stripe) = stripe {
+            let (mut stripes, mut size) = self.memory.remove_segment(segment).unwrap_or_default();
+            size += stripe.get_memory_size();
+            if let Some(replaced) = stripes.insert(index, Arc::new(stripe)) {
+                size -= replaced.get_memory_size();
+            }
+            self.memory.insert_segment(segment, stripes, size);
+        }
         true
     }
 }
@@ -67,8 +77,16 @@ impl StripeCache {
                 memory: SegmentLru::new(memory_bytes),
                 purged: SegmentLru::new(MAX_PURGED_COUNT),
             }),
+            memory_bytes,
+            blocks: BlockPool::default(),
             disk: disk.transpose()?,
         })
+    }
+
+    /// Returns `None` if `sealed` alone exceeds the cache's memory.
+    fn copy_to_blocks(&self, sealed: &[u8]) -> Option<StoredStripe> {
+        (compute_memory_size(sealed.len()) <= self.memory_bytes)
+            .then(|| self.blocks.store_stripe(sealed))
     }
 
     /// Returns whether any stripe of `segment` may be cached.
@@ -79,9 +97,10 @@ impl StripeCache {
 
     /// Never waits: the stripe is not written if the disk's queue is full.
     pub fn insert_stripe(&self, descriptor: SegmentDescriptor, index: usize, sealed: Bytes) {
+        let stripe = self.copy_to_blocks(&sealed);
         // The lock orders this write before the removal of a later purge.
         let mut state = self.state.lock();
-        if state.insert_stripe(descriptor.id, index, &sealed)
+        if state.insert_stripe(descriptor.id, index, stripe)
             && let Some(disk) = &self.disk
         {
             disk.queue_write(descriptor, index, sealed);
@@ -93,20 +112,22 @@ impl StripeCache {
         &self,
         descriptor: SegmentDescriptor,
         index: usize,
-        open: impl Fn(&[u8]) -> Option<T>,
+        open: impl Fn(PlaintextBuffer) -> Option<T>,
     ) -> Option<T> {
         let sealed = {
             let mut state = self.state.lock();
             let stripes = state.memory.get_segment(descriptor.id);
             stripes.and_then(|stripes| stripes.get(&index).cloned())
         };
-        if let Some(result) = sealed.and_then(|sealed| open(&sealed)) {
+        if let Some(result) = sealed.and_then(|sealed| open(sealed.copy_bytes())) {
             return Some(result);
         }
         let sealed = self.disk.as_ref()?.read_stripe(descriptor, index).await?;
-        let result = open(&sealed)?;
-        let mut state = self.state.lock();
-        state.insert_stripe(descriptor.id, index, &sealed);
+        let result = open(PlaintextBuffer::copy_from_bytes(&sealed))?;
+        let stripe = self.copy_to_blocks(&sealed);
+        self.state
+            .lock()
+            .insert_stripe(descriptor.id, index, stripe);
         Some(result)
     }
 
@@ -122,8 +143,8 @@ impl StripeCache {
             disk.mark_used(id);
         }
         let opening = async move {
-            let open_key = |sealed: &[u8]| {
-                SegmentDecoder::from_key_stripe(&keyring, id, geometry, sealed).ok()
+            let open_key = |sealed: PlaintextBuffer| {
+                SegmentDecoder::from_key_stripe(&keyring, id, geometry, &sealed).ok()
             };
             let decoder = self.open_stripe(descriptor, 0, open_key).await?;
             let read_stripe = move |index| {
@@ -150,8 +171,7 @@ impl StripeCache {
     ) -> Option<Bytes> {
         // A hit in memory waits for nothing, so a fast consumer would never yield.
         tokio::task::coop::consume_budget().await;
-        let open_data = |sealed: &[u8]| {
-            let mut grid = PlaintextBuffer::copy_from_bytes(sealed);
+        let open_data = |mut grid: PlaintextBuffer| {
             decoder.open_stripe(index, &mut grid).ok()?;
             Some(grid.into_bytes())
         };
