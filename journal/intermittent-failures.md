@@ -24,3 +24,29 @@ own proxies one share among 200, and was not tried. A machine with fewer than ei
 The simulation's replay failed only on ext4. Replicas exchange their state file's block count, which changes with the
 kernel's writeback, and so changed the ciphertext. With a `sync` every 2 s, three runs of each of four scenarios gave
 twelve trace hashes. With the file's length in its place, they gave four.
+
+## The upgrades under load
+
+They check availability before any gateway is upgraded. So only released gateways refuse, and the rule for clock drift, which 0.9.0 lacks, has no part in it.
+These runs used 8 cores of a shared machine, a disk, and development builds for the new processes.
+
+| Load | Runs | Median write | Refusals per run | Writes per run |
+|---|---|---|---|---|
+| Two clusters | 6 | 14 to 23 ms | 0 | 450 to 500 |
+| Four clusters and 12 busy loops | 6 | 61 to 77 ms | 1 to 5 | 590 to 720 |
+| Two clusters and 40 busy loops, 0.6.0 | 3 | 62 to 202 ms | 3 to 25 | 1,000 to 1,800 |
+| The same, 0.9.0 | 3 | 55 to 204 ms | 0 to 2 | 800 to 3,300 |
+
+Both causes are delays that P2 allows, and that no single thread's stall shows:
+
+- A gateway of 0.6.0 refuses a contended write, mostly a completion, that takes over 100 ms. Those are spread over the whole run.
+- A gateway of 0.9.0 refuses the contended writes that wait over 200 ms for a new leader. All five in the second row began within 0.3 s of a handover.
+  Two writes that wait get their tickets together, so the second one's fence precedes the first one's ticket.
+
+The tests allow 1 in 100, so they bound a latency, and running them alone is right. They approach that limit at about four times the idle latency.
+
+## `endless_scrub`
+
+The case needs about 450 CPU-seconds, and the runner ends each case after 300 s. It took 108 s on 8 cores, so it times out with fewer than two, although it progresses.
+Each of its 24,000 irreparable projections fails in about ten attempts, and the last five fetch one stripe each. Trying a chain with the
+reported helper last would save an estimated third, and was not built.

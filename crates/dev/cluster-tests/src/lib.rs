@@ -20,4 +20,4 @@ pub use coravel_history::{
 pub use network::{BlockedTraffic, Network};
 pub use objects::Objects;
 pub use release::ReleaseVersion;
-pub use stall_probe::{StallProbe, is_order_refusal};
+pub use stall_probe::{RequestThreads, StallProbe, is_order_refusal};

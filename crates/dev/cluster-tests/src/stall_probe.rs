@@ -16,14 +16,27 @@ use std::time::Duration;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const RUN_QUEUE_INTERVAL: Duration = Duration::from_millis(50);
-/// The threads of a gateway that read requests.
-const REQUEST_THREAD_NAMES: [&str; 2] = ["foreground", "upload"];
 
 type Stalls = Vec<Range<i64>>;
 
+/// The threads of a gateway that read the requests under test.
+#[derive(Clone, Copy)]
+pub enum RequestThreads {
+    /// For bodies below 1 MiB. The upload threads have a low priority, so their waits would explain
+    /// almost any refusal on a busy machine.
+    Foreground,
+    ForegroundAndUpload,
+}
+
+impl RequestThreads {
+    fn contains_name(self, name: &str) -> bool {
+        name == "foreground" || (name == "upload" && matches!(self, Self::ForegroundAndUpload))
+    }
+}
+
 /// Reports each delay of a thread that sleeps and syncs one byte on the clusters' file system, and
-/// each long wait of a gateway's thread for a core. Upload threads have a low priority, so they can
-/// wait while the probe's thread does not.
+/// each long wait of one of the `RequestThreads` for a core. Each core has its own queue, so they
+/// can wait while the probe's thread does not.
 pub struct StallProbe([Sampler; 2]);
 
 struct Sampler {
@@ -61,10 +74,10 @@ impl Sampler {
 }
 
 impl StallProbe {
-    pub fn start(cluster: &TestCluster, recorder: Arc<Recorder>) -> Self {
+    pub fn start(cluster: &TestCluster, recorder: Arc<Recorder>, threads: RequestThreads) -> Self {
         Self([
             start_sync_sampler(recorder.clone()),
-            start_run_queue_sampler(cluster, recorder),
+            start_run_queue_sampler(cluster, recorder, threads),
         ])
     }
 
@@ -88,13 +101,17 @@ fn start_sync_sampler(recorder: Arc<Recorder>) -> Sampler {
     })
 }
 
-fn start_run_queue_sampler(cluster: &TestCluster, recorder: Arc<Recorder>) -> Sampler {
+fn start_run_queue_sampler(
+    cluster: &TestCluster,
+    recorder: Arc<Recorder>,
+    threads: RequestThreads,
+) -> Sampler {
     let directory = cluster.get_directory().to_owned();
     let mut last_us = recorder.get_time_us();
-    let mut waits_us = HashMap::<_, _>::from_iter(read_run_queue_waits(&directory));
+    let mut waits_us = HashMap::<_, _>::from_iter(read_run_queue_waits(&directory, threads));
     Sampler::start(RUN_QUEUE_INTERVAL, move || {
         let start_us = std::mem::replace(&mut last_us, recorder.get_time_us());
-        let increases_us = read_run_queue_waits(&directory)
+        let increases_us = read_run_queue_waits(&directory, threads)
             .into_iter()
             .map(|(thread_id, wait_us)| wait_us - waits_us.insert(thread_id, wait_us).unwrap_or(0));
         // The kernel adds a wait at its end.
@@ -105,14 +122,12 @@ fn start_run_queue_sampler(cluster: &TestCluster, recorder: Arc<Recorder>) -> Sa
     })
 }
 
-/// Returns the ID of each request thread of the running gateways, and the microseconds for which
+/// Returns the ID of each of the `threads` of the running gateways, and the microseconds for which
 /// it has been runnable without a core. A thread that blocks or computes adds nothing.
-fn read_run_queue_waits(directory: &Path) -> Vec<(i32, i64)> {
+fn read_run_queue_waits(directory: &Path, threads: RequestThreads) -> Vec<(i32, i64)> {
     let read_wait = |task: Task| {
         let name = task.stat().ok()?.comm;
-        REQUEST_THREAD_NAMES
-            .contains(&name.as_str())
-            .then_some(())?;
+        threads.contains_name(&name).then_some(())?;
         Some((task.tid, (task.schedstat().ok()?.run_delay / 1000) as i64))
     };
     // A restart changes a gateway's PID.

@@ -6,7 +6,9 @@ use coravel_cluster_tests::disk::list_projections;
 use coravel_cluster_tests::history::{
     Recorder, RefusalCauses, Workload, WorkloadOptions, check_history, find_failure,
 };
-use coravel_cluster_tests::{Objects, SEGMENT_SIZE, STRIPE_SIZE, StallProbe, TestCluster};
+use coravel_cluster_tests::{
+    Objects, RequestThreads, SEGMENT_SIZE, STRIPE_SIZE, StallProbe, TestCluster,
+};
 use coravel_protocol::status::{ClusterStatus, NodeStatus, OperatorStatus};
 use coravel_s3_client::{RequestBody, S3Client, S3Error};
 use coravel_types::Identity;
@@ -90,7 +92,12 @@ pub struct Load {
 impl Load {
     pub fn start(cluster: &TestCluster) -> Self {
         let recorder = Arc::new(Recorder::new(cluster.s3.clone()));
-        let stall_probe = Some(StallProbe::start(cluster, recorder.clone()));
+        // Only parts have 1 MiB or more, and no two writes share a part.
+        let stall_probe = Some(StallProbe::start(
+            cluster,
+            recorder.clone(),
+            RequestThreads::Foreground,
+        ));
         let workload = Workload::start(recorder.clone(), &WorkloadOptions::new(1));
         Self {
             recorder,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use coravel_client::FENCE_TOLERANCE;
 use coravel_cluster_tests::history::Recorder;
 use coravel_cluster_tests::{
-    Objects, SEGMENT_SIZE, StallProbe, TestCluster, TestOptions, generate_content,
+    Objects, RequestThreads, SEGMENT_SIZE, StallProbe, TestCluster, TestOptions, generate_content,
     is_order_refusal, wait_until,
 };
 use std::sync::Arc;
@@ -53,7 +53,8 @@ async fn slow_write_supersedes_one_that_was_acknowledged_before_its_last_byte() 
 /// refusal beside a measured stall of the machine.
 async fn send_overlapping_writes(cluster: &TestCluster, key: &str, content: Bytes) -> Result<bool> {
     cluster.wait_until_repaired().await?;
-    let stall_probe = StallProbe::start(cluster, Arc::new(Recorder::new(cluster.s3.clone())));
+    let recorder = Arc::new(Recorder::new(cluster.s3.clone()));
+    let stall_probe = StallProbe::start(cluster, recorder, RequestThreads::ForegroundAndUpload);
     // A stall that ends shortly before a connection opens counts for its requests.
     sleep(2 * FENCE_TOLERANCE).await;
     let projection_count = count_projections(cluster, &["op0-node0"])?;

@@ -4,7 +4,8 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use coravel_cluster_tests::history::{MIN_STALL_US, Recorder};
 use coravel_cluster_tests::{
-    SEGMENT_SIZE, StallProbe, TestCluster, generate_content, is_order_refusal, wait_until,
+    RequestThreads, SEGMENT_SIZE, StallProbe, TestCluster, generate_content, is_order_refusal,
+    wait_until,
 };
 use coravel_s3_client::{S3Client, S3Error};
 use std::ops::Range;
@@ -60,7 +61,7 @@ impl Traffic {
     pub fn start(cluster: &TestCluster) -> Self {
         let (round_count, is_stopped) = (Arc::<AtomicU64>::default(), Arc::<AtomicBool>::default());
         let recorder = Arc::new(Recorder::new(cluster.s3.clone()));
-        let stall_probe = StallProbe::start(cluster, recorder.clone());
+        let stall_probe = StallProbe::start(cluster, recorder.clone(), RequestThreads::Foreground);
         let mut tasks = JoinSet::new();
         for client_index in 0..CLIENT_COUNT {
             let mut client = TrafficClient {
