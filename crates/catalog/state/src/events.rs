@@ -12,7 +12,7 @@ use coravel_protocol::erasure::ErasureCommand;
 use coravel_protocol::events::{Action, Event, EventKind, EventPage, Loss, LossTimers};
 use coravel_protocol::query::ListEvents;
 use coravel_protocol::scope::StatusScope;
-use coravel_types::{ClusterMap, CommitIndex, Identity};
+use coravel_types::{ClusterMap, CommitIndex, Identity, NodeId};
 use minicbor::{Decode, Encode};
 use std::collections::BTreeMap;
 
@@ -20,6 +20,7 @@ const EVENT_LOG_ROW: (Table<EventLogState>, u8) = (META.with_value_type(), 20);
 const LOSS_TIMERS_ROW: (Table<LossTimers>, u8) = (META.with_value_type(), 23);
 /// Changing it needs a feature level.
 const MAX_EVENTS_PER_PARTITION: u64 = 4096;
+const DISK_PARTITION_CLASS: u32 = 4;
 const MAX_PAGE_ROW_COUNT: usize = 1024;
 
 /// A class of events, and a number within the class.
@@ -38,7 +39,9 @@ struct EventLogState {
 fn select_partition(event: &Event) -> Partition {
     match (&event.kind, event.actor) {
         // A disk that keeps returning empty must not displace its operator's actions.
-        (EventKind::Action(Action::ReplaceDisk { node }), _) => (4, node.operator.0),
+        (EventKind::Action(Action::ReplaceDisk { node }), _) => {
+            (DISK_PARTITION_CLASS, node.operator.0)
+        }
         (EventKind::Action(_), Identity::Node(node)) => (1, node.operator.0),
         (
             EventKind::Action(
@@ -96,6 +99,15 @@ impl Tables {
     fn read_event_log_state(&self) -> StateResult<EventLogState> {
         let row = self.get(EVENT_LOG_ROW.0, &Key::from_integer(EVENT_LOG_ROW.1))?;
         Ok(row.unwrap_or_default())
+    }
+
+    /// Returns the index of the last `ReplaceDisk` of `node` that the log still has.
+    pub fn find_disk_replacement(&self, node: NodeId) -> StateResult<Option<CommitIndex>> {
+        let prefix = Key::from_integer(DISK_PARTITION_CLASS).add_integer(node.operator.0);
+        let expected = EventKind::Action(Action::ReplaceDisk { node });
+        let rows = self.list_rows(EVENTS, &prefix, usize::MAX)?.into_iter();
+        let mut events = rows.rev().map(|(_, row)| row);
+        Ok(events.find_map(|(index, event)| (event.kind == expected).then_some(index)))
     }
 
     /// Returns each loss with the wall clock at its start.

@@ -264,6 +264,7 @@ define_key_accessors!(Query, |query| match query {
     | Self::GetSettingDigest(_)
     | Self::SampleSegments(_)
     | Self::ListGroupChanges(_)
+    | Self::GetRepairAges(_)
     | Self::GetVerdicts(_)
     | Self::ListEvents(_)
     | Self::GetUsage(_)

@@ -112,6 +112,9 @@ define_queries! {
         #[n(1)] cursors: Vec<(GroupId, IndexCursor)>,
         #[n(2)] max_count: u32,
     } -> GroupChanges;
+    /// Nodes; from feature level 10. For each index, how long the caller has lacked the projections
+    /// that it has been without since that index.
+    440: GetRepairAges { #[n(0)] indexes: Vec<CommitIndex> } -> Vec<std::time::Duration>;
     /// Nodes, and gateways for their own hospital. One verdict per segment, in order.
     10: GetVerdicts { #[n(0)] segments: Vec<SegmentId> } -> Vec<Verdict>;
     /// Every role. The feature level and the caller's own record. Servers before release 0.7.0 send

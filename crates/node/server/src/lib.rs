@@ -23,6 +23,7 @@ mod planner;
 mod reconciler;
 mod registration;
 mod release;
+mod repair_deadline;
 mod reporter;
 mod requests;
 mod restore_checks;

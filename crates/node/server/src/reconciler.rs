@@ -5,6 +5,7 @@ use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::error::MaintenanceError;
 use crate::missing_projections::{add_damaged_segment, find_missing, start_repair, stat_missing};
 use crate::planner::{GroupRole, Listing, ListingScope, Planner, RepairFailure};
+use crate::repair_deadline::update_deadline_rate;
 use crate::restore_checks::handle_rollback;
 use crate::scrub::reverify_unrecoverable_segments;
 use crate::settlement::wait_for_settled_assignment;
@@ -44,6 +45,7 @@ pub async fn run_reconciler(context: &Arc<NodeContext>) -> StoreError {
     tokio::select! {
         error = watch_map(context) => error,
         never = run_repairs(context) => match never {},
+        never = update_deadline_rate(context) => match never {},
         never = follow_index(context) => match never {},
         never = cancel_obsolete_repairs(context) => match never {},
         never = handle_damage(context) => match never {},

@@ -41,6 +41,7 @@ use crate::format1::{Format1Command, Upgrade};
 use crate::keys::Key;
 use crate::log_command::{InternalCommand, LogCommand};
 use crate::meta_rows::{HEADER_ROW, TIME_ROW};
+use crate::query::repair_ages::starts_commit_interval;
 use crate::records::{LeaseNumber, MutationRecord};
 use crate::row_ranges::RowChange;
 use crate::state_hash::StateHash;
@@ -103,11 +104,11 @@ impl ApplyTransaction {
                 command,
                 unix_ms,
             } => {
-                self.start_command(*unix_ms);
+                self.start_command(*unix_ms)?;
                 self.apply_client_command(*caller, command)
             }
             LogCommand::Internal { command, unix_ms } => {
-                self.start_command(*unix_ms);
+                self.start_command(*unix_ms)?;
                 self.apply_internal_command(command)
             }
             LogCommand::Format1(command) => return self.apply_format1_command(command),
@@ -120,7 +121,7 @@ impl ApplyTransaction {
         let Some(unix_ms) = find_replay_time(&command) else {
             return self.apply_command(&command.upgrade());
         };
-        self.start_command(unix_ms);
+        self.start_command(unix_ms)?;
         match replay_command(&self.state, command) {
             Ok((map, header)) => {
                 self.state.header = header;
@@ -131,12 +132,20 @@ impl ApplyTransaction {
     }
 
     /// Advances the commit index and the catalog's time.
-    fn start_command(&mut self, unix_ms: u64) {
+    fn start_command(&mut self, unix_ms: u64) -> StateResult<()> {
         self.state.header.index.0 += 1;
-        self.unix_ms = self.state.unix_ms.unwrap_or(0).max(unix_ms);
+        let previous_unix_ms = self.state.unix_ms.unwrap_or(0);
+        self.unix_ms = previous_unix_ms.max(unix_ms);
         self.state.unix_ms = Some(self.unix_ms);
         self.superseded_count = 0;
         self.removal_count = 0;
+        if starts_commit_interval(previous_unix_ms, self.unix_ms)
+            && self.get_rules().samples_commit_times
+        {
+            self.tables
+                .add_commit_time(self.get_index(), self.unix_ms)?;
+        }
+        Ok(())
     }
 
     /// Writes the rows that mirror `state`, and returns the state hash after the command.

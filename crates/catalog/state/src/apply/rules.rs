@@ -81,6 +81,8 @@ pub(super) struct ApplyRules {
     pub orders_bucket_successors: bool,
     /// A deletion that only adds delete markers to keys without an object needs room in the quota.
     pub checks_quota_of_markers: bool,
+    /// The first command of each quarter of an hour stores its index and time.
+    pub samples_commit_times: bool,
 }
 
 impl ApplyRules {
@@ -134,6 +136,7 @@ impl ApplyRules {
             records_shared_seconds: level >= FeatureLevel::GUARDED_ERASURE,
             orders_bucket_successors: level >= FeatureLevel::GUARDED_ERASURE,
             checks_quota_of_markers: level >= FeatureLevel::GUARDED_ERASURE,
+            samples_commit_times: level >= FeatureLevel::GUARDED_ERASURE,
         }
     }
 }

@@ -10,6 +10,7 @@ mod live_segments;
 mod lookup;
 mod names;
 pub(crate) mod processes;
+pub(crate) mod repair_ages;
 mod segments;
 mod versions;
 
@@ -96,6 +97,10 @@ impl View {
             Query::ListGroupChanges(query) => {
                 require_node(caller)?;
                 encode_response(query, self.list_group_changes(query)?)
+            }
+            Query::GetRepairAges(query) => {
+                let ages = self.get_repair_ages(require_node(caller)?, &query.indexes)?;
+                encode_response(query, ages)
             }
             Query::ListEvents(query) => encode_response(query, self.list_events(caller, query)?),
             Query::GetUsage(query) => {

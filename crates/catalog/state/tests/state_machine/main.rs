@@ -34,6 +34,7 @@ mod placement;
 mod possible_losses;
 mod reachability;
 mod rebuild_tail;
+mod repair_ages;
 mod scopes;
 mod simulation;
 mod snapshots;

@@ -49,10 +49,8 @@ async fn segments_with_four_projections_are_restored_while_background_threads_ar
     rebuild_beside_busy_threads(Some("op0")).await
 }
 
-/// Repair has no guaranteed rate, and 3.5 MB/s are needed (journal/repair-weight.md).
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "expected to fail; long form: saturates two cores"]
-#[should_panic(expected = "the rebuild is too slow")]
+#[ignore = "long form: saturates two cores"]
 async fn rebuild_finishes_while_background_threads_are_starved() {
     rebuild_beside_busy_threads(None).await.unwrap();
 }

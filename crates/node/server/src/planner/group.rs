@@ -25,6 +25,8 @@ pub struct GroupState {
     pub is_behind: bool,
     /// See `GroupGaps::last_lost_at`.
     pub last_lost_at: CommitIndex,
+    /// The highest watermark before a loss lowered it. A restart of the process forgets it.
+    pub max_lowered_watermark: CommitIndex,
     /// An estimate of the live segments after `listed_through`.
     pub unlisted: Backlog,
     /// Live segments through `listed_through`, if the listing started at index 0.
@@ -42,6 +44,7 @@ impl GroupState {
             is_reconciled: false,
             is_behind: true,
             last_lost_at: CommitIndex(0),
+            max_lowered_watermark: CommitIndex(0),
             unlisted: Backlog::default(),
             listed_count: (watermark.0 == 0).then_some(0),
             pass_end: None,
@@ -54,6 +57,13 @@ impl GroupState {
         first_gap.map_or(self.listed_through, |gap| {
             gap.start.get_previous_index().min(self.listed_through)
         })
+    }
+
+    /// Returns an index before which the node lacked none of the projections that it lacks now.
+    pub fn get_backlog_start(&self) -> CommitIndex {
+        self.get_watermark()
+            .max(self.max_lowered_watermark)
+            .max(self.role.epoch)
     }
 
     pub fn is_complete(&self) -> bool {

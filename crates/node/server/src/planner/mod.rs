@@ -456,6 +456,9 @@ impl<Handle> Planner<Handle> {
             group.last_lost_at = CommitIndex(0);
         }
         let is_lowered = group.get_watermark() < old_watermark;
+        if is_lowered {
+            group.max_lowered_watermark = group.max_lowered_watermark.max(old_watermark);
+        }
         self.signals.needs_checkpoint |= is_lowered;
         self.signals.needs_report |= is_lowered || get_milestones(group) != old_milestones;
         Some(result)
@@ -529,6 +532,20 @@ impl<Handle> Planner<Handle> {
             progress.unrecoverable_count += group.record.get_unrecoverable_count();
         }
         progress
+    }
+
+    /// Returns the bytes that can be restored, by `GroupState::get_backlog_start`.
+    pub fn sum_backlog_by_start_index(&self) -> BTreeMap<CommitIndex, u64> {
+        let mut sizes = BTreeMap::new();
+        for (_, group) in self.list_owned_states() {
+            let Backlog { count, bytes } = group.record.get_size();
+            let unrecoverable_bytes = bytes / count.max(1) * group.record.get_unrecoverable_count();
+            let size = group.unlisted.bytes + bytes.saturating_sub(unrecoverable_bytes);
+            if size > 0 {
+                *sizes.entry(group.get_backlog_start()).or_default() += size;
+            }
+        }
+        sizes
     }
 
     /// Returns the parked segments that only their own copies can restore, and those whose copies

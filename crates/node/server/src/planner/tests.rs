@@ -767,3 +767,31 @@ fn every_suspect_copy_is_verified_although_few_are_parked() {
     }
     assert_eq!(verified.len(), 30);
 }
+
+#[test]
+fn backlog_of_a_damaged_segment_starts_at_its_detection_and_not_at_its_commit() {
+    let mut simulation = Simulation::new(0);
+    let id = simulation.commit_segments(1)[0];
+    let list_start_indexes = |simulation: &Simulation| {
+        Vec::from_iter(simulation.planner.sum_backlog_by_start_index().into_keys())
+    };
+    simulation.start_listing(ListingScope::AllGroups);
+    simulation.advance_listing();
+    assert_eq!(list_start_indexes(&simulation), [CommitIndex(1)]);
+
+    simulation.finish_repair();
+    simulation.position.index = CommitIndex(100);
+    simulation.start_listing(ListingScope::AllGroups);
+    simulation.advance_listing();
+    assert_eq!(list_start_indexes(&simulation), []);
+
+    let segment = simulation.live[&id];
+    simulation
+        .planner
+        .add_damaged_segment(segment, CopyState::Absent, |_| ());
+    assert_eq!(list_start_indexes(&simulation), [CommitIndex(100)]);
+    simulation
+        .planner
+        .record_failure(id, RepairFailure::Unrecoverable, true);
+    assert_eq!(list_start_indexes(&simulation), []);
+}
