@@ -183,15 +183,6 @@ def test_running_node_repairs_removed_extents():
         check_within_timeout(lambda: cluster.is_ready(node) and cluster.get_status()["full_redundancy"], "repair", 30)
 
 
-def test_prefetch_fails_if_small_objects_do_not_fit():
-    """Each cached file occupies 12 KiB."""
-    with start_cluster("--set", "gateway.cache.disk_bytes=6000000") as cluster:
-        bucket, config = cluster.create_bucket(), cluster.get_gateway()["config_file"]
-        put_objects(cluster, bucket, [f"ct/{index}" for index in range(500)], os.urandom(10_000))
-        result = run_program("cache", "prefetch", f"s3://{bucket}/ct/", "--config", config)
-        check_outcome(result.returncode == 1, f"exit_status={result.returncode}")
-
-
 def test_gateway_starts_with_a_failed_cache_disk(tmp_path):
     with mount_xfs(tmp_path) as mount, start_cluster("--set", "gateway.cache.disk_bytes=100000000") as cluster:
         gateway = cluster.get_gateway()

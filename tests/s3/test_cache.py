@@ -140,6 +140,18 @@ def test_directory_is_bounded_and_keeps_other_files(cluster, s3, bucket, directo
     (directory / "notes").unlink()
 
 
+def test_prefetch_fails_if_small_objects_do_not_fit():
+    """Each cached file occupies 12 KiB."""
+    with start_cluster("--set", "gateway.cache.disk_bytes=6000000") as cluster:
+        s3, bucket = cluster.create_client(), cluster.create_bucket()
+        for index in range(500):
+            s3.put_object(Bucket=bucket, Key=f"ct/{index:03}", Body=generate_bytes(10_000))
+        s3.put_object(Bucket=bucket, Key="ct/00-empty", Body=b"")
+        assert run_prefetch(cluster, f"s3://{bucket}/ct/00").returncode == 0
+        result = run_prefetch(cluster, f"s3://{bucket}/ct/")
+        assert result.returncode == 1 and "segments have been evicted" in result.stderr
+
+
 def test_list_of_keys_is_read_despite_an_absent_one(cluster, s3, bucket, tmp_path):
     contents = put_objects(s3, bucket, ["p/ ü 1", "p/unlisted"])
     (tmp_path / "keys").write_text("absent\r\n\r\n ü 1\r\n", encoding="utf-8-sig")

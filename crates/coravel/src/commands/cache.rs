@@ -60,6 +60,7 @@ impl CacheCommand {
              with this cache configuration, and this command as its user",
         )?;
         let (mut object_count, mut total_size, mut failure_count) = (0_u64, 0, 0_u64);
+        let mut evicted_count = 0;
         let capacity = loop {
             match call.receive_reply().await? {
                 PrefetchReply::Object {
@@ -72,6 +73,7 @@ impl CacheCommand {
                     failure_count += 1;
                     print_diagnostic(format_args!("cannot read {key:?}: {reason}"));
                 }
+                PrefetchReply::Evicted { segment_count } => evicted_count = segment_count,
                 PrefetchReply::End(result) => break result.map_err(Error::msg)?,
             }
         };
@@ -82,6 +84,11 @@ impl CacheCommand {
         ensure!(
             total_size < capacity,
             "the objects exceed the cache's {capacity}, so the first ones have been evicted"
+        );
+        ensure!(
+            evicted_count == 0,
+            "{evicted_count} segments have been evicted: the cache's {capacity} must also hold \
+             their padding and the objects of other reads"
         );
         Ok(())
     }

@@ -56,6 +56,8 @@ pub enum PrefetchReply {
         key: String,
         result: Result<u64, String>,
     },
+    /// Precedes `End` if the cache no longer has some of the segments that were read.
+    Evicted { segment_count: usize },
     /// The last reply: the capacity of the larger tier in bytes, or why the request has failed.
     End(Result<u64, String>),
 }
@@ -161,11 +163,12 @@ impl PrefetchServer {
         socket: &mut UnixStream,
         request: PrefetchRequest,
     ) -> io::Result<u64> {
-        let bucket = &request.bucket;
+        let (bucket, mut segments) = (&request.bucket, PrefetchedSegments::default());
         match request.selection {
             KeySelection::Keys(keys) => {
                 for page in keys.chunks(PAGE_SIZE.into()) {
-                    self.prefetch_page(socket, bucket, None, page).await?;
+                    let added = self.prefetch_page(socket, bucket, None, page).await?;
+                    segments.add_segments(&self.client, added).await?;
                 }
             }
             KeySelection::Prefix(prefix) => {
@@ -180,26 +183,29 @@ impl PrefetchServer {
                     let keys = Vec::from_iter(page.entries.into_iter().map(|entry| entry.key));
                     range.start_after = keys.last().cloned();
                     let prefix = Some(range.prefix.clone());
-                    self.prefetch_page(socket, bucket, prefix, &keys).await?;
+                    let added = self.prefetch_page(socket, bucket, prefix, &keys).await?;
+                    segments.add_segments(&self.client, added).await?;
                     if !page.is_truncated {
                         break;
                     }
                 }
             }
         }
-        let describe_error =
-            |error| io::Error::other(format!("cannot update the cache directory: {error}"));
-        self.client.flush_cache().await.map_err(describe_error)
+        let disk_bytes = segments.count_evictions(&self.client).await?;
+        if let segment_count @ 1.. = segments.evicted_count {
+            send_reply(socket, PrefetchReply::Evicted { segment_count }).await?;
+        }
+        Ok(disk_bytes)
     }
 
-    /// Reads `keys` under one audit record.
+    /// Reads `keys` under one audit record, and returns their segments.
     async fn prefetch_page(
         &self,
         socket: &mut UnixStream,
         bucket: &str,
         prefix: Option<String>,
         keys: &[String],
-    ) -> io::Result<()> {
+    ) -> io::Result<Vec<SegmentId>> {
         let action = AuditedAction {
             operation: "PrefetchObjects",
             bucket: bucket.into(),
@@ -224,25 +230,58 @@ async fn prefetch_keys(
     client: &Client,
     bucket: &str,
     keys: Vec<String>,
-) -> io::Result<()> {
+) -> io::Result<Vec<SegmentId>> {
     let prefetch_key = |key: String| async move {
         let name = ObjectName {
             bucket: bucket.into(),
             key,
         };
         let result = client.prefetch_object(&name).await;
-        PrefetchReply::Object {
-            key: name.key,
-            result: result.map_err(|error| error.to_string()),
-        }
+        (name.key, result.map_err(|error| error.to_string()))
     };
     let mut replies = stream::iter(keys)
         .map(prefetch_key)
         .buffer_unordered(CONCURRENT_OBJECT_COUNT);
-    while let Some(reply) = replies.next().await {
-        send_reply(socket, reply).await?;
+    let mut all_segments = Vec::new();
+    while let Some((key, result)) = replies.next().await {
+        let result = result.map(|(size, segments)| {
+            all_segments.extend(segments);
+            size
+        });
+        send_reply(socket, PrefetchReply::Object { key, result }).await?;
     }
-    Ok(())
+    Ok(all_segments)
+}
+
+/// The segments that one request has read.
+#[derive(Default)]
+struct PrefetchedSegments {
+    /// The first `checked_count` were cached at the last check.
+    segments: Vec<SegmentId>,
+    checked_count: usize,
+    evicted_count: usize,
+}
+
+impl PrefetchedSegments {
+    /// Checks the list whenever it has doubled, so that the cache's size bounds it.
+    async fn add_segments(&mut self, client: &Client, added: Vec<SegmentId>) -> io::Result<()> {
+        self.segments.extend(added);
+        if self.segments.len() > 2 * self.checked_count {
+            self.count_evictions(client).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the cache's writes, and returns the capacity of its directory in bytes.
+    async fn count_evictions(&mut self, client: &Client) -> io::Result<u64> {
+        let describe_error =
+            |error| io::Error::other(format!("cannot update the cache directory: {error}"));
+        let disk_bytes = client.flush_cache().await.map_err(describe_error)?;
+        let is_evicted = |segment: &mut SegmentId| !client.is_segment_cached(*segment);
+        self.evicted_count += self.segments.extract_if(.., is_evicted).count();
+        self.checked_count = self.segments.len();
+        Ok(disk_bytes)
+    }
 }
 
 /// A request to a running gateway.
@@ -288,7 +327,7 @@ pub async fn purge_cache(config: &GatewayConfig, segments: Vec<SegmentId>) -> io
     };
     match tokio::time::timeout(PURGE_TIMEOUT, call).await?? {
         PrefetchReply::End(result) => result.map(drop).map_err(io::Error::other),
-        PrefetchReply::Object { .. } => {
+        PrefetchReply::Object { .. } | PrefetchReply::Evicted { .. } => {
             Err(io::Error::other("the gateway sent a prefetch's reply"))
         }
     }

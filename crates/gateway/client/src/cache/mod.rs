@@ -207,9 +207,10 @@ impl Client {
         Ok(())
     }
 
-    /// Reads the current version of `name` into the cache, and returns its size. It keeps to the
-    /// speed of the cache's disk, and returns before the last writes: see `flush_cache`.
-    pub async fn prefetch_object(&self, name: &ObjectName) -> Result<u64> {
+    /// Reads the current version of `name` into the cache, and returns its size and the segments
+    /// that hold data. It keeps to the speed of the cache's disk, and returns before the last
+    /// writes: see `flush_cache`.
+    pub async fn prefetch_object(&self, name: &ObjectName) -> Result<(u64, Vec<SegmentId>)> {
         let object = self.lookup_object(name).await?;
         let size = object.get_info().size;
         let mut reader = self.read_object(&object, 0..size)?;
@@ -227,7 +228,17 @@ impl Client {
                 disk.wait_for_queue().await;
             }
         }
-        Ok(size)
+        let segments = object.get_segments().iter();
+        let segments = segments.filter(|segment| segment.data_size > 0);
+        Ok((
+            size,
+            segments.map(|segment| segment.descriptor.id).collect(),
+        ))
+    }
+
+    /// Returns whether a tier of the cache has a stripe of `segment`.
+    pub fn is_segment_cached(&self, segment: SegmentId) -> bool {
+        (self.0.cache.get()).is_some_and(|cache| cache.contains_segment(segment))
     }
 
     /// Waits for the queued writes to the cache's disk. Fails if one has failed since the last call.
