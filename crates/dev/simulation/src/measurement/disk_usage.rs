@@ -13,7 +13,9 @@ const STEADY_SHARES: [f64; 2] = [0.1, 0.8];
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 
-/// The operations of class `Repair`, per GB that they transferred.
+pub const REPAIR_CLASSES: [WorkClass; 2] = [WorkClass::PriorityRepair, WorkClass::Repair];
+
+/// The operations of `REPAIR_CLASSES`, per GB that they transferred.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct OperationCounts {
     pub requests: u64,
@@ -21,9 +23,11 @@ pub struct OperationCounts {
     pub flushes: u64,
 }
 
-pub fn sum_counters(cluster: &Cluster, hosts: &[HostId], class: WorkClass) -> DeviceCounters {
+pub fn sum_counters(cluster: &Cluster, hosts: &[HostId], classes: &[WorkClass]) -> DeviceCounters {
     let disks = hosts.iter().filter_map(|&host| cluster.get_disk(host));
-    disks.map(|disk| disk.get_class_counters(class)).sum()
+    disks
+        .flat_map(|disk| classes.iter().map(|&class| disk.get_class_counters(class)))
+        .sum()
 }
 
 impl OperationCounts {
@@ -99,8 +103,11 @@ impl DiskTimer {
         }
         let to_percent = |part: f64| (1000.0 * part / seconds.max(f64::EPSILON)).round() / 10.0;
         let disk_count = self.disks.len() as f64;
-        let to_class_time = |class: WorkClass| {
-            let [seek, transfer, flush] = sums[class as usize].map(|sum| sum / disk_count);
+        let to_class_time = |classes: &[WorkClass]| {
+            let [seek, transfer, flush] = std::array::from_fn(|index| {
+                let parts = classes.iter().map(|&class| sums[class as usize][index]);
+                parts.sum::<f64>() / disk_count
+            });
             ClassTime {
                 seek: to_percent(seek),
                 transfer: to_percent(transfer),
@@ -108,9 +115,9 @@ impl DiskTimer {
             }
         };
         DiskTime {
-            read: to_class_time(WorkClass::Read),
-            upload: to_class_time(WorkClass::Upload),
-            repair: to_class_time(WorkClass::Repair),
+            read: to_class_time(&[WorkClass::Read]),
+            upload: to_class_time(&[WorkClass::Upload]),
+            repair: to_class_time(&REPAIR_CLASSES),
             idle: to_percent(seconds - sums.as_flattened().iter().sum::<f64>() / disk_count),
             min_idle: to_percent(seconds - max_busy_seconds),
         }
@@ -148,8 +155,7 @@ impl RebuildProgress {
         let (mut total_size, mut last_time) = (0, self.start_time);
         for (disk, size, grown_at) in &mut self.targets {
             let count_bytes = |class| disk.get_class_counters(class).written_bytes;
-            // Urgent repairs run as reads.
-            let new_size = count_bytes(WorkClass::Repair) + count_bytes(WorkClass::Read);
+            let new_size = REPAIR_CLASSES.map(count_bytes).iter().sum();
             if new_size > *size {
                 (*size, *grown_at) = (new_size, get_elapsed_time());
             }

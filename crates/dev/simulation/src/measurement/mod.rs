@@ -15,7 +15,7 @@ use crate::engine::{HostId, get_elapsed_time, with_world};
 use anyhow::{Result, ensure};
 use coravel_disk::DeviceCounters;
 use coravel_types::{Slot, WorkClass};
-use disk_usage::{DiskTime, OperationCounts, RebuildProgress, sum_counters};
+use disk_usage::{DiskTime, OperationCounts, REPAIR_CLASSES, RebuildProgress, sum_counters};
 use load::ClientLoad;
 use options::{Activity, Impairment, Party};
 use rand::{SeedableRng, rngs::SmallRng};
@@ -182,7 +182,12 @@ impl Measurement<'_> {
     }
 
     fn count_read_seeks(&self) -> u64 {
-        sum_counters(&self.cluster, &self.cluster.list_nodes(), WorkClass::Read).seek_count
+        sum_counters(
+            &self.cluster,
+            &self.cluster.list_nodes(),
+            &[WorkClass::Read],
+        )
+        .seek_count
     }
 
     /// A projection is a quarter of its segment.
@@ -275,7 +280,7 @@ impl Measurement<'_> {
             Ok(())
         })?;
         self.target_counters
-            .push(sum_counters(&self.cluster, &targets, WorkClass::Repair));
+            .push(sum_counters(&self.cluster, &targets, &REPAIR_CLASSES));
         previous_hosts
             .iter()
             .try_for_each(|&host| self.cluster.wipe_process(host))
@@ -337,7 +342,7 @@ impl Measurement<'_> {
         };
         let restored_size = round_count as f64 * self.get_slot_size();
         let helpers = &self.cluster.list_nodes()[self.options.nodes_per_operator as usize..];
-        let helper_counters = sum_counters(&self.cluster, helpers, WorkClass::Repair);
+        let helper_counters = sum_counters(&self.cluster, helpers, &REPAIR_CLASSES);
         let target_counters = self.target_counters.iter().copied().sum();
         let (helper_time_percent, target_time_percent) = self.disk_times.take().unzip();
         Figures {
