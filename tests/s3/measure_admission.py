@@ -33,6 +33,7 @@ class Outcome(NamedTuple):
     start: float
     end: float
     status: int
+    error: str
 
     @property
     def latency_ms(self):
@@ -55,6 +56,12 @@ def compute_goodput(outcomes, end):
     """Return the successes per second after the first third of the time."""
     start = end / 3
     return sum(outcome.status == 200 and start <= outcome.end < end for outcome in outcomes) / (end - start)
+
+
+def collect_outcomes(generator, output_file):
+    assert generator.wait(timeout=300) == 0, "the load generator failed"
+    rows = (line.split(" ", 3) for line in output_file.read_text().splitlines())
+    return [Outcome(float(start), float(end), int(status), error.strip()) for start, end, status, error in rows]
 
 
 class Workload:
@@ -86,9 +93,7 @@ class Workload:
         return self
 
     def collect_outcomes(self):
-        assert self.process.wait(timeout=120) == 0, "the load generator failed"
-        rows = (line.split() for line in self.output_file.read_text().splitlines())
-        return [Outcome(float(start), float(end), int(status)) for start, end, status in rows]
+        return collect_outcomes(self.process, self.output_file)
 
 
 def limit_link(cluster, mbit):
@@ -115,8 +120,10 @@ def count_unready_probes(cluster, workload):
     return count
 
 
-def read_cpu_seconds(cluster):
-    fields = Path(f"/proc/{cluster.get_gateway()['pid']}/stat").read_text().rpartition(") ")[2].split()
+def read_cpu_seconds(cluster, process=None):
+    fields = (
+        Path(f"/proc/{cluster.get_pid(process or cluster.get_gateway())}/stat").read_text().rpartition(") ")[2].split()
+    )
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 

@@ -1,21 +1,21 @@
-//! The load generator of `tests/s3/measure_admission.py`.
+//! The load generator of `tests/s3/measure_admission.py` and `measure_overload.py`.
 
 mod exchange;
 
 use anyhow::Result;
 use clap::Parser;
-use exchange::HttpClient;
+use exchange::{HttpClient, Response};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::io::{BufWriter, Write, stdout};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-const CLIENT_TIMEOUT: Duration = Duration::from_secs(20);
 const CLIENT_START_INTERVAL: Duration = Duration::from_millis(2);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Below the gateway's default limit. The wait for a connection counts as latency.
@@ -23,7 +23,7 @@ const MAX_CONNECTION_COUNT: usize = 6000;
 const FAILED_STATUS: u16 = 0;
 const UNFINISHED_STATUS: u16 = 1;
 
-/// Prints one line per request: its scheduled time and its end in seconds, and its status.
+/// Prints one line per request: its scheduled time and its end in seconds, its status and any error.
 /// Status 0 is a timeout or a failed connection, and 1 a closed-loop request that the end cut off.
 #[derive(Parser)]
 struct Arguments {
@@ -36,6 +36,15 @@ struct Arguments {
     content_file: PathBuf,
     #[arg(long)]
     upload: bool,
+    /// Sends an upload's body with its header, without `Expect: 100-continue`
+    #[arg(long)]
+    no_expect: bool,
+    /// Of an open-loop request
+    #[arg(long, default_value_t = 20)]
+    timeout_seconds: u64,
+    /// Of the arrival times
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
     /// The duration of each phase
     #[arg(long, required = true, value_delimiter = ',')]
     seconds: Vec<f64>,
@@ -53,14 +62,16 @@ struct Arguments {
 struct Load {
     client: HttpClient,
     targets: Vec<String>,
+    request_count: AtomicUsize,
     connection_permits: Semaphore,
 }
 
-type Outcome = (Instant, Instant, u16);
+type Outcome = (Instant, Instant, Response);
 
 impl Load {
     /// Returns `None` at `deadline`.
-    async fn send_request(&self, index: usize, deadline: Instant) -> Option<u16> {
+    async fn send_request(&self, deadline: Instant) -> Option<Response> {
+        let index = self.request_count.fetch_add(1, Relaxed);
         let request = async {
             let _permit = self.connection_permits.acquire().await;
             self.client
@@ -68,7 +79,10 @@ impl Load {
                 .await
         };
         let result = timeout_at(deadline, request).await.ok()?;
-        Some(result.unwrap_or(FAILED_STATUS))
+        Some(result.unwrap_or_else(|error| Response {
+            status: FAILED_STATUS,
+            error: error.to_string(),
+        }))
     }
 
     async fn run_client(self: Arc<Self>, index: u32, ends_at: Instant) -> Vec<Outcome> {
@@ -76,13 +90,11 @@ impl Load {
         let mut outcomes = Vec::new();
         while Instant::now() < ends_at {
             let started_at = Instant::now();
-            let status = self.send_request(index as usize, ends_at).await;
-            outcomes.push((
-                started_at,
-                Instant::now(),
-                status.unwrap_or(UNFINISHED_STATUS),
-            ));
-            if status.is_some_and(|status| status != 200) {
+            let response = self.send_request(ends_at).await;
+            let has_failed = response.as_ref().is_some_and(|it| it.status != 200);
+            let response = response.unwrap_or(Response::from_status(UNFINISHED_STATUS));
+            outcomes.push((started_at, Instant::now(), response));
+            if has_failed {
                 sleep(RETRY_DELAY).await;
             }
         }
@@ -96,10 +108,12 @@ async fn main() -> Result<()> {
     let targets = std::fs::read_to_string(&arguments.targets_file)?;
     let load = Arc::new(Load {
         targets: targets.lines().map(str::to_owned).collect(),
+        request_count: AtomicUsize::new(0),
         connection_permits: Semaphore::new(MAX_CONNECTION_COUNT),
         client: HttpClient {
             address: arguments.address,
             is_upload: arguments.upload,
+            expects_continue: !arguments.no_expect,
             content: std::fs::read(&arguments.content_file)?,
             bytes_per_second: arguments.bytes_per_second,
             idle_connections: Default::default(),
@@ -110,7 +124,7 @@ async fn main() -> Result<()> {
     for index in 0..arguments.client_count {
         tasks.spawn(load.clone().run_client(index, ends_at));
     }
-    let (mut random, mut phase_start) = (StdRng::seed_from_u64(1), 0.0);
+    let (mut random, mut phase_start) = (StdRng::seed_from_u64(arguments.seed), 0.0);
     for (seconds, rate) in arguments.seconds.iter().zip(&arguments.rates) {
         let mut offset = 0.0;
         loop {
@@ -122,25 +136,21 @@ async fn main() -> Result<()> {
             if scheduled_at > Instant::now() {
                 sleep_until(scheduled_at).await;
             }
-            let (load, index) = (load.clone(), tasks.len());
+            let load = load.clone();
+            let deadline = scheduled_at + Duration::from_secs(arguments.timeout_seconds);
             tasks.spawn(async move {
-                let status = load
-                    .send_request(index, scheduled_at + CLIENT_TIMEOUT)
-                    .await;
-                vec![(
-                    scheduled_at,
-                    Instant::now(),
-                    status.unwrap_or(FAILED_STATUS),
-                )]
+                let response = load.send_request(deadline).await;
+                let response = response.unwrap_or(Response::from_status(FAILED_STATUS));
+                vec![(scheduled_at, Instant::now(), response)]
             });
         }
         phase_start += seconds;
     }
     let outcomes = tasks.join_all().await;
     let mut output = BufWriter::new(stdout().lock());
-    for (scheduled_at, ended_at, status) in outcomes.into_iter().flatten() {
+    for (scheduled_at, ended_at, Response { status, error }) in outcomes.into_iter().flatten() {
         let [start, end] = [scheduled_at, ended_at].map(|time| (time - started_at).as_secs_f64());
-        writeln!(output, "{start:.5} {end:.5} {status}")?;
+        writeln!(output, "{start:.5} {end:.5} {status} {error}")?;
     }
     Ok(output.flush()?)
 }
