@@ -14,8 +14,11 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// An entry takes no more commands once it has this many rows, or `MAX_ENTRY_SIZE_BYTES`.
-const MAX_ENTRY_ROW_COUNT: usize = 1000;
+pub const MAX_ENTRY_ROW_COUNT: usize = 1000;
 const MAX_ENTRY_SIZE_BYTES: usize = 512 << 10;
+/// A longer queue is an excess. Slow disks commit the two pending entries together, and the next two
+/// must still be full after the gateways have lowered their limits.
+const MAX_WAITING_WEIGHT: u64 = 2500;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum QueueId {
@@ -135,8 +138,9 @@ impl<T> ProposalScheduler<T> {
         *queue.gateway_weights.entry(cost.gateway_index).or_default() += cost.compute_weight();
     }
 
-    /// Returns the age of the queue's oldest proposal if the queues together exceed the next entry,
-    /// and this one exceeds its share of it. A shorter queue is old only because a commit is slow.
+    /// Returns the age of the queue's oldest proposal if the queues together exceed
+    /// `MAX_WAITING_WEIGHT`, and this one exceeds its share of an entry.
+    /// A shorter queue is old only because a commit is slow.
     /// Returns `None` for a gateway with less than the average of the queue's weight, because fewer
     /// of its writes would not shorten the queue.
     pub fn find_excess_age(
@@ -154,7 +158,7 @@ impl<T> ProposalScheduler<T> {
         let waiting_count = weights.clone().filter(|&weight| weight > 0).count() as u64;
         let entry_weight = MAX_ENTRY_ROW_COUNT as u64;
         let (queued_at, ..) = queue.proposals.front()?;
-        (weights.sum::<u64>() > entry_weight && queue.weight * waiting_count > entry_weight)
+        (weights.sum::<u64>() > MAX_WAITING_WEIGHT && queue.weight * waiting_count > entry_weight)
             .then(|| now - *queued_at)
     }
 
@@ -266,13 +270,13 @@ mod tests {
     }
 
     #[test]
-    fn only_a_queue_beyond_its_share_of_a_full_entry_is_an_excess() {
+    fn only_a_large_share_of_a_long_queue_is_an_excess() {
         let mut scheduler = Scheduler::default();
         let list_excesses = |scheduler: &Scheduler| {
             let later = Instant::now() + Duration::from_secs(60);
             [FIRST, SECOND].map(|id| scheduler.find_excess_age(id, 0, later).is_some())
         };
-        push_proposals(&mut scheduler, FIRST, 900, 1);
+        push_proposals(&mut scheduler, FIRST, 2400, 1);
         push_proposals(&mut scheduler, SECOND, 100, 1);
         assert_eq!(list_excesses(&scheduler), [false, false]);
         push_proposals(&mut scheduler, FIRST, 100, 1);
@@ -290,7 +294,7 @@ mod tests {
             size_bytes: 100,
             gateway_index: 1,
         };
-        (0..1500).for_each(|index| scheduler.push_proposal(FIRST, cost, (FIRST, index), now));
+        (0..4000).for_each(|index| scheduler.push_proposal(FIRST, cost, (FIRST, index), now));
         let list_excesses = |scheduler: &Scheduler| {
             [0, 1, 2].map(|index| scheduler.find_excess_age(FIRST, index, now).is_some())
         };

@@ -6,6 +6,7 @@
 
 mod apply;
 mod branches;
+mod discard_reads;
 mod epoch_record;
 mod error;
 mod events;
@@ -42,6 +43,7 @@ mod write_buffer;
 
 pub use apply::{KEY_PERIOD_RETENTION, MAX_CLOCK_SKEW_MS};
 pub use branches::Branches;
+pub use discard_reads::DiscardList;
 pub use epoch_record::{EpochRecord, HeadState};
 pub use error::{Failure, RequestResult, StateError, StateResult, extract_outcome};
 pub use events::describe_action;

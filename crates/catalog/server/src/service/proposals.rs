@@ -3,9 +3,7 @@
 use super::dates::PendingDate;
 use crate::error::build_unavailable;
 use crate::integrity::confirm_outcomes;
-use crate::proposal_scheduler::{
-    ProposalCost, ProposalScheduler, QueueId, count_command_rows, count_operation_rows,
-};
+use crate::proposal_scheduler::{ProposalCost, ProposalScheduler, QueueId, count_command_rows};
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::types::{CommandBatch, TypeConfig};
@@ -85,6 +83,7 @@ impl ProposalQueue {
         &self,
         gateway: GatewayId,
         mutation: Box<Mutation>,
+        row_count: usize,
         date_mutation: F,
     ) -> Result<impl Future<Output = ProposalResult> + use<F>, CatalogFailure>
     where
@@ -93,7 +92,7 @@ impl ProposalQueue {
             + 'static,
     {
         let cost = ProposalCost {
-            row_count: count_operation_rows(&mutation.operation),
+            row_count,
             size_bytes: encode_value(&mutation).len(),
             gateway_index: gateway.index,
         };

@@ -4,15 +4,22 @@ use super::commit::check_key_form;
 use super::dates::PendingDate;
 use super::leadership::{Leadership, get_leadership};
 use crate::error::build_unavailable;
+use crate::proposal_scheduler::{MAX_ENTRY_ROW_COUNT, count_operation_rows};
 use crate::replica::Replica;
 use crate::ticket_queue::Resource;
-use coravel_catalog_state::{LogCommand, validate_ticket_request};
+use coravel_catalog_raft::storage::run_blocking;
+use coravel_catalog_state::{DiscardList, LogCommand, validate_ticket_request};
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
-use coravel_protocol::command::{Command, Mutation, Refusal};
+use coravel_protocol::command::{Command, Mutation, Operation, Refusal};
 use coravel_protocol::ticket::{Ticket, TicketGrant, TicketOrder, TicketScope};
 use coravel_types::{GatewayId, Identity};
 use std::sync::Arc;
 use std::time::Instant;
+
+/// The parts of an upload. A command queues the segments beyond fewer than that.
+const MAX_DISCARDED_ROW_COUNT: usize = 10_000;
+/// So few rows are read on the caller's thread, and do not wait for the blocking threads.
+const MAX_INLINE_READ_COUNT: usize = 4;
 
 /// Needs no quorum: the state machine refuses the ticket of a deposed leader.
 pub fn issue_ticket(
@@ -61,6 +68,7 @@ pub async fn commit_in_ticket_order(
     order: TicketOrder,
 ) -> Result<CommandOutcome, CatalogFailure> {
     let (tickets, ticket) = (&leadership.tickets, order.ticket);
+    let row_count = estimate_row_count(replica, gateway, &mutation.operation).await?;
     // Another branch's ticket is logged too, because its request ID may have an outcome.
     if ticket.branch == tickets.branch {
         let resources = Resource::list_for_operation(gateway.hospital, &mutation.operation);
@@ -75,12 +83,12 @@ pub async fn commit_in_ticket_order(
         return Ok(Err(refusal));
     }
     let leadership = leadership.clone();
-    let commit =
-        replica
-            .proposals
-            .enqueue_mutation(gateway, mutation, move |replica, mutation| {
-                date_mutation(replica, &leadership, gateway, mutation)
-            })?;
+    let commit = replica.proposals.enqueue_mutation(
+        gateway,
+        mutation,
+        row_count,
+        move |replica, mutation| date_mutation(replica, &leadership, gateway, mutation),
+    )?;
     if !order.is_kept_on_refusal {
         tickets.release_ticket(gateway, ticket);
     }
@@ -89,6 +97,29 @@ pub async fn commit_in_ticket_order(
         tickets.release_ticket(gateway, ticket);
     }
     Ok(outcome)
+}
+
+/// A deletion or an abort changes a row for each segment that it discards.
+async fn estimate_row_count(
+    replica: &Replica,
+    gateway: GatewayId,
+    operation: &Operation,
+) -> Result<usize, CatalogFailure> {
+    let named_count = count_operation_rows(operation);
+    // One that fills an entry anyway is not read twice.
+    let list = (named_count < MAX_ENTRY_ROW_COUNT).then(|| DiscardList::for_operation(operation));
+    let Some(list) = list.flatten() else {
+        return Ok(named_count);
+    };
+    let state = replica.state.clone();
+    let count_segments = move || state.count_discarded_segments(gateway.hospital, &list);
+    let result = if named_count <= MAX_INLINE_READ_COUNT {
+        count_segments().map_err(Into::into)
+    } else {
+        run_blocking(count_segments).await
+    };
+    let segment_count = result.map_err(|error| replica.stop_with_error(error))?;
+    Ok(named_count.max(segment_count.min(MAX_DISCARDED_ROW_COUNT)))
 }
 
 fn date_mutation(

@@ -4,7 +4,7 @@ use crate::fixture::*;
 use crate::harness::*;
 use crate::monitor::Leader;
 use coravel_catalog_controller::MonitorConfig;
-use coravel_catalog_state::{InternalCommand, Limits};
+use coravel_catalog_state::{DiscardList, InternalCommand, Limits};
 use coravel_protocol::command::*;
 use coravel_protocol::query::{GetVerdicts, Verdict};
 use coravel_types::*;
@@ -143,6 +143,36 @@ fn queued_segments_of_an_aborted_upload_survive_a_later_rollback_report() {
         (0..2).for_each(|_| leader.apply_due_commands());
         assert_eq!(count_verdicts(&leader, &segments, expected), segments.len());
     }
+}
+
+#[test]
+fn leader_can_count_the_segments_that_a_deletion_or_an_abort_will_discard() {
+    let (mut leader, upload) = (Leader::new(), UploadId([1; 16]));
+    leader.put_segments("scan", &[0; 600]);
+    let harness = &mut leader.harness;
+    let part = (1, harness.build_object(&[0; 70]));
+    for operation in [
+        build_create_upload("scan", upload),
+        build_put_part("scan", upload, &part),
+    ] {
+        harness.mutate_now(operation).unwrap();
+    }
+    let name = build_name("scan");
+    let counts = [
+        build_delete("scan", Precondition::None),
+        build_delete("absent", Precondition::None),
+        Operation::AbortUpload { name, upload },
+    ]
+    .map(|operation| {
+        let (machine, list) = (
+            &harness.catalog.machine,
+            DiscardList::for_operation(&operation),
+        );
+        machine
+            .count_discarded_segments(GATEWAY.hospital, &list.unwrap())
+            .unwrap()
+    });
+    assert_eq!(counts, [600, 0, 70]);
 }
 
 /// Returns the segments, which are queued.
