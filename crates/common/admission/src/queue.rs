@@ -18,6 +18,15 @@ const LIGHT_TENANT_DIVISOR: usize = 8;
 const MAX_EXPECTED_WAIT: Duration = Duration::from_secs(25);
 /// A request of the highest priority is refused at this multiple of the queue's limits.
 const MAX_PRIORITY_FACTOR: f64 = 3.0;
+/// A tenant that is refused while this many of its requests wait has more than a burst, or than one
+/// client's threads. So has one that is refused after a signal of an overload. From then on a long
+/// queue only delays it, so the queue is kept short.
+const MIN_OVERFLOW_WAITING_COUNT: usize = 256;
+/// Such an overflow ends after this long without a refusal.
+const OVERFLOW_DURATION: Duration = Duration::from_secs(2);
+/// Meanwhile a request is refused if the oldest has waited this long, and half of the tenant's running
+/// weight waits. That much replaces the requests that end together.
+const MAX_OVERFLOW_AGE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug)]
 pub struct QueueLimits {
@@ -37,9 +46,7 @@ pub struct FairQueue(Arc<Mutex<QueueState>>);
 
 struct QueueState {
     limits: QueueLimits,
-    /// `limits.capacity`, or `adaptive_limit` at the last arrival if that is less.
-    capacity: usize,
-    /// `None` until `FairQueue::record_overload`.
+    /// `None` if the capacity is fixed.
     adaptive_limit: Option<AdaptiveLimit>,
     running_weight: usize,
     next_id: u64,
@@ -53,6 +60,10 @@ struct TenantState {
     waiters: BTreeMap<u64, Waiter>,
     /// The sum of the waiters' sizes.
     waiting_size: u128,
+    /// The sum of their weights.
+    waiting_weight: usize,
+    /// The last refusal of an overflow. See `MIN_OVERFLOW_WAITING_COUNT`.
+    overflowed_at: Option<Instant>,
     /// The bytes of all calls of `record_progress`.
     transferred_size: u64,
 }
@@ -61,6 +72,7 @@ impl TenantState {
     fn remove_waiter(&mut self, id: u64) -> Option<Waiter> {
         let waiter = self.waiters.remove(&id)?;
         self.waiting_size -= u128::from(waiter.size);
+        self.waiting_weight -= waiter.weight;
         Some(waiter)
     }
 }
@@ -84,31 +96,55 @@ pub struct QueuePermit {
 }
 
 impl QueueState {
-    fn check_age(&self, tenant: &Tenant, priority: u8, now: Instant) -> Result<(), Overloaded> {
+    fn check_age(&mut self, tenant: &Tenant, priority: u8, now: Instant) -> Result<(), Overloaded> {
+        let Some(tenant) = self.tenants.get_mut(tenant) else {
+            return Ok(());
+        };
+        let Some((_, oldest)) = tenant.waiters.first_key_value() else {
+            return Ok(());
+        };
+        let (age, waiting_count) = (now - oldest.queued_at, tenant.waiters.len());
+        let is_overflowing =
+            (tenant.overflowed_at).is_some_and(|time| now - time < OVERFLOW_DURATION);
+        let exceeds_short_queue = is_overflowing
+            && age > MAX_OVERFLOW_AGE
+            && 2 * tenant.waiting_weight >= tenant.running_weight;
+
         let factor = 1.0 + (MAX_PRIORITY_FACTOR - 1.0) * f64::from(priority) / f64::from(u8::MAX);
-        if let Some(tenant) = self.tenants.get(tenant)
-            && tenant.waiters.len() as f64 >= self.limits.min_waiting_count as f64 * factor
-            && let Some((_, oldest)) = tenant.waiters.first_key_value()
-            && now - oldest.queued_at > self.limits.max_age.mul_f64(factor)
-        {
-            let age = now - oldest.queued_at;
-            let transferred_size = tenant.transferred_size - oldest.initial_transferred_size;
-            let max_size = transferred_size as f64 * MAX_EXPECTED_WAIT.div_duration_f64(age);
-            if tenant.waiting_size as f64 >= max_size {
-                return Err(Overloaded::QueueAge { age });
-            }
+        // Slow start must not refuse what the whole capacity would have admitted.
+        let unproven_count =
+            (self.adaptive_limit.as_ref()).map_or(0, AdaptiveLimit::get_unproven_weight);
+        let min_waiting_count = self.limits.min_waiting_count + unproven_count;
+        let transferred_size = tenant.transferred_size - oldest.initial_transferred_size;
+        let exceeds_long_queue = waiting_count as f64 >= min_waiting_count as f64 * factor
+            && age > self.limits.max_age.mul_f64(factor)
+            && tenant.waiting_size as f64
+                >= transferred_size as f64 * MAX_EXPECTED_WAIT.div_duration_f64(age);
+        if !exceeds_short_queue && !exceeds_long_queue {
+            return Ok(());
         }
-        Ok(())
+        let starts_overflow = |limit: &AdaptiveLimit| {
+            waiting_count >= MIN_OVERFLOW_WAITING_COUNT || limit.is_congested()
+        };
+        if is_overflowing || self.adaptive_limit.as_ref().is_some_and(starts_overflow) {
+            tenant.overflowed_at = Some(now);
+        }
+        Err(Overloaded::QueueAge { age })
     }
 
-    fn update_capacity(&mut self, now: Instant) {
-        if let Some(limit) = &self.adaptive_limit {
-            self.capacity = limit.compute_limit(now).min(self.limits.capacity);
+    fn get_capacity(&self) -> usize {
+        (self.adaptive_limit.as_ref()).map_or(self.limits.capacity, AdaptiveLimit::get_limit)
+    }
+
+    fn record_demand(&mut self, now: Instant) {
+        if let Some(limit) = &mut self.adaptive_limit {
+            let waiting_weight: usize = self.tenants.values().map(|it| it.waiting_weight).sum();
+            limit.record_demand(self.running_weight + waiting_weight, now);
         }
     }
 
     fn start_waiters(&mut self) {
-        let capacity = self.capacity;
+        let capacity = self.get_capacity();
         loop {
             // Resumed requests can take one tenant beyond the capacity.
             let weights = self.tenants.values().map(|tenant| tenant.running_weight);
@@ -127,7 +163,9 @@ impl QueueState {
             } else {
                 capacity
             };
-            if self.running_weight + weight > limit {
+            // A lowered capacity can be less than one request's weight, and is exceeded by one request.
+            let is_lowered = capacity < self.limits.capacity;
+            if self.running_weight + if is_lowered { 1 } else { weight } > limit {
                 return;
             }
             self.running_weight += weight;
@@ -143,7 +181,6 @@ impl FairQueue {
     pub fn new(limits: QueueLimits) -> Self {
         Self(Arc::new(Mutex::new(QueueState {
             limits,
-            capacity: limits.capacity,
             adaptive_limit: None,
             running_weight: 0,
             next_id: 0,
@@ -151,35 +188,40 @@ impl FairQueue {
         })))
     }
 
+    /// Creates a queue for work that can overload another process. Its capacity starts at
+    /// `initial_capacity`, and grows with each reply. A tenant's queue is kept short once it has overflowed.
+    pub fn new_adaptive(limits: QueueLimits, initial_capacity: usize) -> Self {
+        let queue = Self::new(limits);
+        queue.0.lock().adaptive_limit = Some(AdaptiveLimit::new(initial_capacity, limits.capacity));
+        queue
+    }
+
     /// Returns the error that `try_admit` would return.
     pub fn check_age(&self, tenant: &Tenant, now: Instant) -> Result<(), Overloaded> {
         self.0.lock().check_age(tenant, 0, now)
     }
 
-    /// Lowers the capacity for some seconds, because the running requests overloaded another process
-    /// at `time`. That makes requests wait, and by itself refuses none. `min_capacity` must be at least
-    /// the weight of every request.
+    /// Lowers an adaptive capacity, not below `min_capacity`, because the running requests overloaded
+    /// another process at `time`. That makes requests wait, and by itself refuses none.
     pub fn record_overload(&self, min_capacity: usize, time: Instant) {
         let state = &mut *self.0.lock();
-        // A repeated signal must not undo the growth since its time.
-        if state
-            .adaptive_limit
-            .as_ref()
-            .is_some_and(|limit| limit.has_recorded_signal(time))
-        {
-            return;
+        if let Some(limit) = &mut state.adaptive_limit {
+            limit.record_overload(min_capacity, state.running_weight, time);
         }
-        let usage = state.running_weight;
-        state
-            .adaptive_limit
-            .get_or_insert_with(|| AdaptiveLimit::new(min_capacity, usage, time))
-            .record_overload(usage, time);
-        state.update_capacity(time);
     }
 
-    /// Returns the capacity at the last arrival or signal.
+    /// Raises an adaptive capacity as the end of a request of weight 1 does, because the other process
+    /// has answered one that still runs.
+    pub fn record_reply(&self) {
+        let state = &mut *self.0.lock();
+        if let Some(limit) = &mut state.adaptive_limit {
+            limit.record_reply(1, state.running_weight);
+        }
+        state.start_waiters();
+    }
+
     pub fn get_capacity(&self) -> usize {
-        self.0.lock().capacity
+        self.0.lock().get_capacity()
     }
 
     /// Like `try_admit` with the weight 1. A higher `priority` is refused only by an older and longer
@@ -227,7 +269,6 @@ impl FairQueue {
         if *tenant != Tenant::Internal {
             state.check_age(tenant, priority, now)?;
         }
-        state.update_capacity(now);
         let (id, weight) = (state.next_id, weight.clamp(1, state.limits.capacity));
         state.next_id += 1;
         let tenant_state = state.tenants.entry(tenant.clone()).or_default();
@@ -239,7 +280,9 @@ impl FairQueue {
             waker: None,
         };
         tenant_state.waiting_size += u128::from(size);
+        tenant_state.waiting_weight += weight;
         tenant_state.waiters.insert(id, waiter);
+        state.record_demand(now);
         state.start_waiters();
         Ok(QueuePermit {
             queue: self.clone(),
@@ -294,6 +337,10 @@ impl QueuePermit {
     /// A suspended request, such as one that waits for its client, has no weight. Resuming never
     /// waits: it delays the requests that have not started. Call only after the start.
     pub fn set_suspended(&mut self, is_suspended: bool) {
+        self.update_weight(is_suspended, false);
+    }
+
+    fn update_weight(&mut self, is_suspended: bool, has_ended: bool) {
         if std::mem::replace(&mut self.is_suspended, is_suspended) == is_suspended {
             return;
         }
@@ -307,6 +354,9 @@ impl QueuePermit {
         if tenant.remove_waiter(self.id).is_none() {
             tenant.running_weight -= self.weight;
             state.running_weight -= self.weight;
+            if let Some(limit) = state.adaptive_limit.as_mut().filter(|_| has_ended) {
+                limit.record_reply(self.weight, state.running_weight);
+            }
         }
         if tenant.running_weight == 0 && tenant.waiters.is_empty() {
             state.tenants.remove(&self.tenant);
@@ -317,7 +367,7 @@ impl QueuePermit {
 
 impl Drop for QueuePermit {
     fn drop(&mut self) {
-        self.set_suspended(true);
+        self.update_weight(true, true);
     }
 }
 
@@ -431,18 +481,97 @@ mod tests {
     }
 
     #[test]
-    fn overload_lowers_the_capacity_for_seconds_and_refuses_no_short_queue() {
-        let (queue, start) = (FairQueue::new(LIMITS), Instant::now());
-        let running = admit_requests(&queue, 0, 10, start);
-        queue.record_overload(2, start);
-        drop(running);
-        let mut permits = admit_requests(&queue, 0, 10, start);
-        assert_eq!(count_started(&permits), 7);
-        permits.extend(admit_requests(&queue, 0, 1, start + Duration::from_secs(1)));
-        assert_eq!(count_started(&permits), 11);
+    fn overload_lowers_the_capacity_until_requests_end_and_refuses_no_short_queue() {
+        let (queue, now) = (FairQueue::new_adaptive(LIMITS, usize::MAX), Instant::now());
+        let mut permits = admit_requests(&queue, 0, 10, now);
+        queue.record_overload(2, now);
+        permits.extend(admit_requests(&queue, 0, 100, now));
+        permits.drain(..4);
+        assert_eq!((queue.get_capacity(), count_started(&permits)), (8, 8));
+        permits.drain(..80);
+        assert_eq!(count_started(&permits), LIMITS.capacity);
+        queue.record_overload(2, now);
         assert_eq!(queue.get_capacity(), LIMITS.capacity);
-        queue.record_overload(2, start);
-        assert_eq!(queue.get_capacity(), LIMITS.capacity);
+    }
+
+    const WRITE_LIMITS: QueueLimits = QueueLimits {
+        capacity: 512,
+        max_age: Duration::from_millis(50),
+        min_waiting_count: 256,
+    };
+
+    #[test]
+    fn slow_start_admits_as_many_requests_in_a_stall_as_the_whole_capacity() {
+        let (queue, start) = (FairQueue::new_adaptive(WRITE_LIMITS, 32), Instant::now());
+        let admit_request = |index| {
+            let now = start + Duration::from_millis(10) * index;
+            queue.try_admit(&build_tenant(0), 1, now).ok()
+        };
+        let permits = Vec::from_iter((0..1000).map_while(admit_request));
+        assert_eq!((permits.len(), count_started(&permits)), (512 + 256, 32));
+        (0..100).for_each(|_| queue.record_reply());
+        assert_eq!(count_started(&permits), 132);
+    }
+
+    #[test]
+    fn heavy_requests_of_one_tenant_leave_another_its_share_of_a_lowered_capacity() {
+        let (queue, now) = (FairQueue::new_adaptive(WRITE_LIMITS, 512), Instant::now());
+        let admit_heavy = |_| queue.try_admit(&build_tenant(0), 64, now).unwrap();
+        let mut heavy = Vec::from_iter((0..20).map(admit_heavy));
+        assert_eq!(count_started(&heavy), 8);
+        queue.record_overload(8, now);
+        assert_eq!(count_started(&admit_requests(&queue, 1, 100, now)), 54);
+        heavy.drain(..8);
+        queue.record_overload(8, now + Duration::from_secs(1));
+        heavy.drain(..11);
+        assert_eq!(count_started(&heavy), 1);
+    }
+
+    /// Offers `arrival_count` requests per step of 10 ms to a server that ends one per step, and
+    /// signals throughout. Returns the refusals, and the longest wait in steps of the last half.
+    fn run_open_loop(queue: &FairQueue, start: Instant, arrival_count: usize) -> (usize, u32) {
+        let (mut permits, mut refusal_count, mut max_wait) = (VecDeque::new(), 0, 0);
+        for step in 0..2000 {
+            let now = start + Duration::from_millis(10) * step;
+            for _ in 0..arrival_count {
+                match queue.try_admit(&build_tenant(0), 1, now) {
+                    Ok(permit) => permits.push_back((step, permit)),
+                    Err(_) => refusal_count += 1,
+                }
+            }
+            queue.record_overload(8, now);
+            let (arrival_step, permit) = permits.pop_front().expect("the server is never idle");
+            assert!(permit.has_started());
+            if step >= 1000 {
+                max_wait = max_wait.max(step - arrival_step);
+            }
+        }
+        (refusal_count, max_wait)
+    }
+
+    #[test]
+    fn queue_that_has_overflowed_stays_short_and_keeps_the_server_busy() {
+        let (queue, start) = (FairQueue::new_adaptive(WRITE_LIMITS, 32), Instant::now());
+        let (refusal_count, max_wait) = run_open_loop(&queue, start, 5);
+        assert!(refusal_count > 7900, "refusal_count={refusal_count}");
+        assert!(max_wait < 100, "max_wait={max_wait}");
+    }
+
+    #[test]
+    fn client_with_256_threads_is_never_refused_and_an_overflow_ends() {
+        let (queue, start) = (FairQueue::new_adaptive(WRITE_LIMITS, 8), Instant::now());
+        let (tenant, step) = (build_tenant(0), Duration::from_millis(100));
+        queue.record_overload(8, start);
+        let mut permits = VecDeque::from(admit_requests(&queue, 0, 300, start));
+        assert!(queue.check_age(&tenant, start + step).is_err());
+        permits.truncate(256);
+        assert!(queue.check_age(&tenant, start + 2 * step).is_err());
+        for index in 0..1000 {
+            let now = start + OVERFLOW_DURATION + step * (2 + index);
+            queue.record_overload(8, now);
+            permits.pop_front();
+            permits.push_back(queue.try_admit(&tenant, 1, now).unwrap());
+        }
     }
 
     /// Five times the capacity arrives at six queues, each of which finishes a request at random.

@@ -1,4 +1,4 @@
-//! The queue of large transfers.
+//! The queues of large transfers and of writes.
 
 use crate::support::*;
 use coravel_client::{ClientError, Direction};
@@ -7,6 +7,7 @@ use std::time::Duration;
 
 const RUNNING_COUNT: usize = 32;
 const MIN_WAITING_COUNT: usize = 16;
+const INITIAL_WRITE_COUNT: usize = 32;
 const MIB: u64 = 1 << 20;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -49,4 +50,59 @@ async fn old_queue_refuses_a_read_only_while_its_transfers_make_no_progress() {
     for read in waiting {
         assert_eq!(read.await.unwrap(), Some(content.slice(..STRIPE_SIZE)));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_gateway_starts_more_writes_once_the_leader_issues_a_ticket() {
+    let fixture = Fixture::start(1, |_| {}).await;
+    let admit_write = || {
+        fixture
+            .client
+            .admit_request("key", Direction::Write)
+            .boxed()
+    };
+    let running = Vec::from_iter(std::iter::from_fn(|| admit_write().now_or_never()));
+    assert_eq!(running.len(), INITIAL_WRITE_COUNT);
+    let (name, metadata) = (build_name("key"), Default::default());
+    let mut writer = fixture.client.start_put(&name, 0, &metadata).await.unwrap();
+    let mut waiting = admit_write();
+    assert!((&mut waiting).now_or_never().is_none());
+    writer.request_ticket();
+    waiting.await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_deletion_counts_as_many_writes() {
+    let fixture = Fixture::start(1, |_| {}).await;
+    let admit_deletion = || {
+        let admission = (fixture.client).admit_weighted_request("key", Direction::Write, 50_000);
+        admission.now_or_never()
+    };
+    let running = Vec::from_iter(std::iter::from_fn(admit_deletion));
+    assert!((1..=4).contains(&running.len()), "{}", running.len());
+    let other = fixture.client.admit_request("other", Direction::Write);
+    other.now_or_never().unwrap().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_write_counts_in_the_request_queue_again_after_its_transfer() {
+    let fixture = Fixture::start(1, |_| {}).await;
+    let admit_write = || {
+        fixture
+            .client
+            .admit_request("key", Direction::Write)
+            .boxed()
+    };
+    let count_free_slots =
+        || Vec::from_iter(std::iter::from_fn(|| admit_write().now_or_never())).len();
+    let permit = admit_write().await.unwrap();
+    let (name, metadata) = (build_name("key"), Default::default());
+    let writer = permit.run_in_scope(fixture.client.start_put(&name, MIB, &metadata));
+    let writer = writer.await.unwrap();
+    // The permits are kept, because their end would raise the limit.
+    let mut running = Vec::from_iter(std::iter::from_fn(|| admit_write().now_or_never()));
+    assert_eq!(running.len(), INITIAL_WRITE_COUNT);
+    drop(writer);
+    running.pop();
+    assert_eq!(count_free_slots(), 1);
 }

@@ -1,13 +1,14 @@
 //! The queues and memory that the client's requests share, by tenant (I17, journal/admission.md).
 //!
 //! A request waits in one queue before any work. A large transfer moves to a second one before its
-//! first byte. While a request waits mostly for its requester, it has no weight in either.
+//! first byte, and a large write returns for its commit. While a request waits mostly for its requester, it has no weight in either.
 
 use crate::{Client, Result};
 use coravel_admission::{
     BufferWindow, FairQueue, Overloaded, QueueLimits, QueuePermit, Reservation, Tenant,
     TransferMemory,
 };
+use coravel_protocol::ticket::TicketGrant;
 use coravel_runtime::CpuClass;
 use coravel_runtime::run_with_timeout;
 use coravel_transport::Endpoint;
@@ -36,8 +37,16 @@ const REQUEST_LIMITS: QueueLimits = QueueLimits {
 };
 /// Bounds the bytes of small transfers that wait for the link, whatever the number of threads.
 const MAX_RUNNING_REQUEST_COUNT: usize = 512;
+/// The writes that an idle gateway starts before the leader has answered one.
+const INITIAL_RUNNING_WRITE_COUNT: usize = 32;
 /// An overloaded leader or nodes lower the running writes to no fewer than this.
 const MIN_RUNNING_WRITE_COUNT: usize = 8;
+/// A write that names keys or parts in its body weighs 1 more for each this many bytes of it.
+const DOCUMENT_SIZE_PER_WEIGHT: u64 = 512;
+/// At least this many such writes fit into the request queue.
+const MIN_RUNNING_DOCUMENT_COUNT: usize = 8;
+/// An older signal of the leader is not about the running writes.
+const MAX_SIGNAL_AGE: Duration = Duration::from_secs(1);
 /// A transfer weighs its size, up to `MAX_TRANSFER_WEIGHT`. The rate of a burst is measured for
 /// `max_age` before it can cause a refusal.
 const TRANSFER_LIMITS: QueueLimits = QueueLimits {
@@ -71,6 +80,7 @@ pub(crate) struct Admission {
     requests: [FairQueue; 2],
     transfers: [FairQueue; 2],
     documents: FairQueue,
+    max_request_weight: usize,
     endpoint: Endpoint,
     /// The open projection uploads. No entry is zero.
     upload_counts: Mutex<BTreeMap<(Tenant, NodeId), u32>>,
@@ -97,18 +107,37 @@ impl Admission {
             endpoint,
             upload_counts: Mutex::default(),
             queue_event_count: AtomicU64::default(),
-            requests: [request_limits; 2].map(FairQueue::new),
-            transfers: [transfer_limits; 2].map(FairQueue::new),
+            requests: [
+                FairQueue::new(request_limits),
+                FairQueue::new_adaptive(request_limits, INITIAL_RUNNING_WRITE_COUNT),
+            ],
+            transfers: [
+                FairQueue::new(transfer_limits),
+                FairQueue::new_adaptive(transfer_limits, transfer_limits.capacity),
+            ],
+            max_request_weight: request_limits.capacity / MIN_RUNNING_DOCUMENT_COUNT,
             documents: FairQueue::new(DOCUMENT_LIMITS),
             memory: TransferMemory::new(memory_bytes, splice_size),
             segment_copies: Semaphore::new(MAX_SEGMENT_COPY_COUNT),
         }
     }
 
-    /// Runs fewer writes at once, because they overloaded the leader or nodes at `time`. The others
-    /// wait or are refused before their bodies are read.
+    /// Runs fewer writes at once, because they overloaded nodes at `time`. The others wait or are
+    /// refused before their bodies are read.
     pub fn record_write_overload(&self, time: Instant) {
-        self.requests[Direction::Write as usize].record_overload(MIN_RUNNING_WRITE_COUNT, time);
+        let index = Direction::Write as usize;
+        self.requests[index].record_overload(MIN_RUNNING_WRITE_COUNT, time);
+        self.transfers[index].record_overload(MAX_TRANSFER_WEIGHT, time);
+    }
+
+    /// Adapts the running writes to a ticket from the leader. Tickets need no disk, so their number
+    /// grows at once when only commits are slow.
+    pub fn record_ticket(&self, grant: &TicketGrant) {
+        let queue = &self.requests[Direction::Write as usize];
+        match grant.queue_age_ms {
+            Some(_) => queue.record_overload(MIN_RUNNING_WRITE_COUNT, Instant::now()),
+            None => queue.record_reply(),
+        }
     }
 }
 
@@ -198,6 +227,19 @@ pub struct RequestPermit {
 struct PermitState {
     stages: [Option<QueuePermit>; 4],
     is_requester_bound: bool,
+    /// Whether a write is in the queue of transfers. Its commit counts in the request queue again.
+    is_uploading: bool,
+}
+
+impl PermitState {
+    fn update_weights(&mut self) {
+        for (index, permit) in self.stages.iter_mut().enumerate() {
+            let is_in_other_queue = self.is_uploading && index == Stage::Request as usize;
+            if let Some(permit) = permit {
+                permit.set_suspended(self.is_requester_bound || is_in_other_queue);
+            }
+        }
+    }
 }
 
 tokio::task_local! {
@@ -218,15 +260,30 @@ impl Client {
         access_key: &str,
         direction: Direction,
     ) -> Result<RequestPermit> {
+        self.admit_weighted_request(access_key, direction, 0).await
+    }
+
+    /// Like `admit_request`, for a request whose body names keys or parts in `document_size` bytes.
+    /// The catalog's work grows with them.
+    pub async fn admit_weighted_request(
+        &self,
+        access_key: &str,
+        direction: Direction,
+        document_size: u64,
+    ) -> Result<RequestPermit> {
         let permit = RequestPermit::new(self, Tenant::AccessKey(access_key.into()));
-        let queue = &self.0.admission.requests[direction as usize];
+        let admission = &self.0.admission;
+        let queue = &admission.requests[direction as usize];
         if direction == Direction::Write {
-            if let Some(time) = self.0.monitor.get_view().get_catalog().get_overload_time() {
-                self.0.admission.record_write_overload(time);
+            let time = self.0.monitor.get_view().get_catalog().get_overload_time();
+            if let Some(time) = time.filter(|time| time.elapsed() < MAX_SIGNAL_AGE) {
+                queue.record_overload(MIN_RUNNING_WRITE_COUNT, time);
             }
             self.0.metrics.write_limit.set(queue.get_capacity() as i64);
         }
-        permit.enter_stage(Stage::Request, queue, 1).await?;
+        let weight = 1 + document_size / DOCUMENT_SIZE_PER_WEIGHT;
+        let weight = weight.min(admission.max_request_weight as u64);
+        permit.enter_stage(Stage::Request, queue, weight).await?;
         Ok(permit)
     }
 }
@@ -251,9 +308,13 @@ impl RequestPermit {
     pub fn set_requester_bound(&self, is_bound: bool) {
         let mut state = self.state.lock();
         state.is_requester_bound = is_bound;
-        for permit in state.stages.iter_mut().flatten() {
-            permit.set_suspended(is_bound);
-        }
+        state.update_weights();
+    }
+
+    fn set_uploading(&self, is_uploading: bool) {
+        let mut state = self.state.lock();
+        state.is_uploading = is_uploading;
+        state.update_weights();
     }
 
     /// Returns whether this process's own link has a queue, which makes requesters look slow.
@@ -278,7 +339,6 @@ impl RequestPermit {
         if size < MIN_QUEUED_DOCUMENT_SIZE {
             return Ok(());
         }
-        self.leave_stage(Stage::Request);
         self.enter_stage(Stage::Document, &self.admission.documents, size as u64)
             .await
     }
@@ -350,7 +410,10 @@ impl TransferPermit {
         let request = &self.request;
         if size >= MIN_QUEUED_TRANSFER_SIZE as u64 {
             let queue = &request.admission.transfers[self.direction as usize];
-            request.leave_stage(Stage::Request);
+            match self.direction {
+                Direction::Read => request.leave_stage(Stage::Request),
+                Direction::Write => request.set_uploading(true),
+            }
             request.enter_stage(self.get_stage(), queue, size).await?;
         }
         // A waiting transfer has no buffers, so it is charged only now.
@@ -391,6 +454,9 @@ impl Drop for TransferPermit {
     fn drop(&mut self) {
         if self.window.is_some() {
             self.request.leave_stage(self.get_stage());
+        }
+        if self.direction == Direction::Write {
+            self.request.set_uploading(false);
         }
     }
 }

@@ -4,7 +4,7 @@
 //! ticket is requested after the request's last byte, and the mutation's fence precedes it by any
 //! delay beyond `FENCE_TOLERANCE`. The catalog refuses a mutation that would discard a later one.
 
-use crate::admission::is_delaying_own_tenant;
+use crate::admission::{Admission, is_delaying_own_tenant};
 use crate::inline_task::InlineTask;
 use crate::lease::Lease;
 use crate::requester::{build_signature, check_requester, get_arrival_interval, record_date};
@@ -37,6 +37,7 @@ tokio::task_local! {
 /// The ticket of one request. It is renewed until this is dropped, which releases it.
 pub(crate) struct TicketRequest {
     translator: Arc<Translator>,
+    admission: Arc<Admission>,
     times: Arc<Mutex<TicketTimes>>,
     scope: TicketScope,
     /// `None` without a requester.
@@ -122,6 +123,7 @@ async fn acquire_ticket(
 impl Acquisition {
     fn start(
         translator: Arc<Translator>,
+        admission: Arc<Admission>,
         times: Arc<Mutex<TicketTimes>>,
         scope: TicketScope,
         arrived_at: Option<Instant>,
@@ -131,6 +133,7 @@ impl Acquisition {
             let result = acquire_ticket(&translator, &times, scope, arrived_at).await;
             drop(sender.send(result.clone()));
             if let Ok((held, ..)) = result {
+                admission.record_ticket(&held.get_grant());
                 held.renew_periodically().await;
             }
         };
@@ -159,6 +162,7 @@ impl TicketRequest {
         Arc::new(Self {
             acquisition: Mutex::new(Acquisition::start(
                 translator.clone(),
+                client.0.admission.clone(),
                 times.clone(),
                 scope.clone(),
                 arrived_at,
@@ -166,6 +170,7 @@ impl TicketRequest {
             arrived_at,
             signature: build_signature(),
             translator,
+            admission: client.0.admission.clone(),
             times,
             scope,
             is_reserved,
@@ -193,6 +198,7 @@ impl TicketRequest {
     pub fn replace_ticket(&self) {
         *self.acquisition.lock() = Acquisition::start(
             self.translator.clone(),
+            self.admission.clone(),
             self.times.clone(),
             self.scope.clone(),
             self.arrived_at,

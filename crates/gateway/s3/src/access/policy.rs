@@ -462,8 +462,14 @@ impl S3Access for AccessPolicy {
         }
         rule.check_parameters(&state.head.query)?;
         rule.check_headers(&state.head.headers)?;
+        let has_object_body = matches!(rule.name, "PutObject" | "UploadPart");
         state
-            .wait_for_admission(&self.client, &self.connections, &caller.0.id)
+            .wait_for_admission(
+                &self.client,
+                &self.connections,
+                &caller.0.id,
+                !has_object_body,
+            )
             .await?;
         if rule.is_mutation() {
             // Another gateway may have activated it, because the sealing key has been disclosed.
@@ -484,7 +490,7 @@ impl S3Access for AccessPolicy {
         // With an object's metadata but no body, as in a copy, `Content-MD5` describes the object.
         let has_document = state.has_unread_body()
             || (rule.is_mutation() && !rule.headers.contains(&CREATE_HEADERS));
-        if has_document && !matches!(rule.name, "PutObject" | "UploadPart") {
+        if has_document && !has_object_body {
             // The checksum headers of CompleteMultipartUpload describe the object.
             let has_body_checksum = rule.name != "CompleteMultipartUpload";
             state.buffer_document(has_body_checksum).await?;

@@ -154,8 +154,14 @@ impl RequestHandler {
         if let Some(permit) = state.permit.get() {
             permit.finish_processing();
         }
-        let response = complete_response(result, &state);
-        if state.record.lock().error.as_deref() == Some("SlowDown") {
+        let response = result.unwrap_or_else(create_error_response);
+        let error_code = find_error_code(&response);
+        let is_refusal = error_code.as_deref() == Some("SlowDown");
+        if is_refusal && !expects_continue {
+            state.discard_small_body().await;
+        }
+        let response = complete_response(response, error_code, &state);
+        if is_refusal {
             let delay = self.refusal_pacer.schedule_refusal(Instant::now().into());
             if !delay.is_zero() {
                 tokio::time::sleep(delay).await;
@@ -384,8 +390,11 @@ async fn run_operation(
 }
 
 /// Adds the fields that every response has, and copies the outcome to the audit record.
-fn complete_response(result: S3Result<HttpResponse>, state: &RequestState) -> HttpResponse {
-    let mut response = result.unwrap_or_else(create_error_response);
+fn complete_response(
+    mut response: HttpResponse,
+    error_code: Option<String>,
+    state: &RequestState,
+) -> HttpResponse {
     if !state.body.lock().is_finished() {
         response
             .headers_mut()
@@ -393,7 +402,7 @@ fn complete_response(result: S3Result<HttpResponse>, state: &RequestState) -> Ht
     }
     state.update_record(|record| {
         record.status = Some(response.status().as_u16());
-        record.error = find_error_code(&response);
+        record.error = error_code;
         if record.error.is_some() {
             add_request_id(response.body_mut(), &record.request_id);
         }
@@ -443,7 +452,8 @@ async fn audit_small_response(
     if let Some(confirmation) = state.write_record(size, failure)
         && !confirmation.await
     {
-        return complete_response(Err(create_audit_error(code)), state);
+        let response = create_error_response(create_audit_error(code));
+        return complete_response(response, Some(error.to_owned()), state);
     }
     response
 }

@@ -23,13 +23,18 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tokio::sync::SetOnce;
+use tokio::time::timeout;
 
 /// Fits a CompleteMultipartUpload of 10,000 parts with checksums.
 const MAX_DOCUMENT_SIZE: u64 = 4 << 20;
 /// The memory of a document, its copies and its parsed form, as a multiple of its size.
 const DOCUMENT_MEMORY_FACTOR: usize = 6;
+/// Discarding this much of a refused body costs less than a new connection.
+const MAX_DISCARDED_BODY_SIZE: u64 = 64 << 10;
+/// Such a body follows its header at once, or its connection is closed.
+const DISCARD_TIMEOUT: Duration = Duration::from_millis(50);
 const ABORTED_ERROR: &str = "ResponseAborted";
 
 /// What the gateway parses from a request's header before s3s routes it.
@@ -181,19 +186,23 @@ impl RequestState {
         Some(permit.confirm_record(record, failure))
     }
 
-    /// Waits in the queue of `access_key`, which must be authenticated.
+    /// Waits in the queue of `access_key`, which must be authenticated. `has_document` is whether the
+    /// body is XML instead of an object's bytes.
     pub async fn wait_for_admission(
         &self,
         client: &Client,
         connections: &ConnectionShares,
         access_key: &str,
+        has_document: bool,
     ) -> S3Result {
         // A pipelined request finds the reservation of its predecessor.
         let previous = self.current_permit.lock().take();
         drop(previous);
         let connection = connections.reserve_connection(access_key)?;
-        let permit = client.admit_request(access_key, self.direction).await;
-        let permit = permit.into_s3()?;
+        let body_size = self.body.lock().incoming.size_hint().lower();
+        let document_size = if has_document { body_size } else { 0 };
+        let admission = client.admit_weighted_request(access_key, self.direction, document_size);
+        let permit = admission.await.into_s3()?;
         *self.current_permit.lock() = Some((permit.clone(), connection));
         let result = self.permit.set(permit);
         result.map_err(|_| s3_error!(InternalError, "the request was admitted twice"))
@@ -226,6 +235,16 @@ impl RequestState {
 
     pub fn has_unread_body(&self) -> bool {
         self.body.lock().is_unread()
+    }
+
+    /// Reads the rest of a small body, so that the connection can be reused after a refusal.
+    pub(super) async fn discard_small_body(&self) {
+        let size = self.body.lock().incoming.size_hint().exact();
+        if size.is_some_and(|size| size <= MAX_DISCARDED_BODY_SIZE) {
+            let read_chunk = || poll_fn(|context| self.body.lock().poll_incoming(context));
+            let discard = async { while let Ok(Some(_)) = read_chunk().await {} };
+            drop(timeout(DISCARD_TIMEOUT, discard).await);
+        }
     }
 
     /// Reads and verifies an XML body, which s3s then parses.
