@@ -53,6 +53,8 @@ slept counts as no device time; otherwise a `SCHED_IDLE` thread's wait for the C
 
 ## The resulting rules, as of 0.9.0
 
+[saturated-disks.md](saturated-disks.md) has the later changes.
+
 ### Scheduler
 
 A device serves its own queue in any order, so requests of a lower class wait in the node. The real and the

@@ -4,16 +4,20 @@
 //! numbers behind each rule are in journal/disk-scheduler.md.
 
 mod pacer;
+mod priority_share;
 mod speed_estimator;
 #[cfg(test)]
 mod tests;
+mod upload_window;
 
 use crate::backend::{Job, Request};
 use coravel_types::WorkClass;
 use pacer::Pacer;
+use priority_share::PriorityShare;
 use speed_estimator::SpeedEstimator;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
+use upload_window::UploadWindow;
 
 /// A request costs one unit for each started multiple of this size, and at least one.
 const COST_UNIT_SIZE: u64 = crate::BACKGROUND_REQUEST_SIZE;
@@ -29,11 +33,14 @@ const MAX_DEPTH: usize = 8;
 /// By class: the most requests at the device.
 const MAX_RUNNING_COUNTS: [usize; WorkClass::ALL.len()] = [32, 8, 2 * MAX_DEPTH, 2 * MAX_DEPTH, 2];
 /// By class: a waiting request starts once higher classes have started this many times its cost.
-const SHARE_DIVISORS: [u64; WorkClass::ALL.len()] = [0, 4, 2, 32, 32];
+const SHARE_DIVISORS: [Option<u64>; WorkClass::ALL.len()] =
+    [None, Some(4), None, Some(32), Some(32)];
+/// The pacer and the upload window protect reads, so they apply only this long after one.
+const READ_INTERVAL: Duration = Duration::from_secs(10);
 /// A request has stalled if it took this much longer than twice the work that the device had.
 const STALL_MARGIN: Duration = Duration::from_millis(30);
 
-/// Returns the size of the requests into which a transfer of `class` is split.
+/// Returns the largest size of the requests into which a transfer of `class` is split.
 pub(crate) fn get_max_request_size(class: WorkClass) -> u64 {
     match class {
         WorkClass::Read => u64::MAX,
@@ -50,6 +57,8 @@ pub(crate) struct DispatchedRequest {
     request: Request,
     /// `Scheduler::completed_cost` when it left the queue.
     completed_cost: u64,
+    /// For a transfer of an upload: the bytes of those that ran when it started, with its own.
+    concurrent_upload_size: Option<u64>,
     dequeued_at: Instant,
 }
 
@@ -96,6 +105,10 @@ impl ClassQueue {
     fn get_queued_count(&self) -> usize {
         self.jobs.len() + self.delayed_flushes.len()
     }
+
+    fn is_active(&self) -> bool {
+        self.running_count + self.get_queued_count() > 0
+    }
 }
 
 pub(crate) struct Scheduler {
@@ -107,6 +120,9 @@ pub(crate) struct Scheduler {
     speed_estimator: SpeedEstimator,
     was_last_flush_slow: bool,
     pacer: Pacer,
+    upload_window: UploadWindow,
+    priority_share: PriorityShare,
+    last_read_at: Option<Instant>,
     /// When each running request that is not a read left the queue, oldest first.
     change_start_times: Vec<Instant>,
     /// While a request runs: the last completion, or the end of the last idle period.
@@ -123,6 +139,9 @@ impl Default for Scheduler {
             speed_estimator: SpeedEstimator::default(),
             was_last_flush_slow: false,
             pacer: Pacer::default(),
+            upload_window: UploadWindow::default(),
+            priority_share: PriorityShare::default(),
+            last_read_at: None,
             change_start_times: Vec::new(),
             last_progress_at: None,
         }
@@ -158,19 +177,15 @@ impl Scheduler {
         self.queues
             .iter_mut()
             .for_each(ClassQueue::release_due_flushes);
-        let find_class = |is_eligible: fn(&Self, WorkClass) -> bool| {
-            WorkClass::ALL.into_iter().find(|class| {
-                let queue = &self.queues[*class as usize];
-                !queue.jobs.is_empty()
-                    && queue.running_count < MAX_RUNNING_COUNTS[*class as usize]
-                    && is_eligible(self, *class)
-            })
-        };
-        let class = find_class(Self::is_share_due)
-            .or_else(|| find_class(Self::has_free_depth))
-            .or_else(|| find_class(Self::can_join_flush))?;
+        let (class, max_size) = self.select_class(now)?;
         let queue = &mut self.queues[class as usize];
-        let job = queue.jobs.pop_front()?;
+        let mut job = queue.jobs.pop_front()?;
+        let mut concurrent_upload_size = None;
+        if let Request::Read(transfer) | Request::Write(transfer) = &mut job.request {
+            transfer.size = transfer.size.min(max_size);
+            concurrent_upload_size = (class == WorkClass::Upload)
+                .then(|| self.upload_window.start_transfer(transfer.size));
+        }
         queue.running_count += 1;
         queue.running_flush_count += usize::from(matches!(job.request, Request::Flush));
         queue.overtaken_cost = 0;
@@ -184,14 +199,23 @@ impl Scheduler {
                 lower_queue.overtaken_cost += cost;
             }
         }
+        if class == WorkClass::PriorityRepair {
+            self.priority_share.record_start(now);
+        }
         let start_time = match (class, job.request) {
             (_, Request::Metadata | Request::Flush)
             | (WorkClass::Upload | WorkClass::PriorityRepair, _) => None,
             (WorkClass::Read, _) => {
-                self.pacer.record_read(now);
+                self.last_read_at = Some(now);
                 None
             }
-            (WorkClass::Repair | WorkClass::Maintenance, _) => self.pacer.reserve_start_time(now),
+            (WorkClass::Repair | WorkClass::Maintenance, _) => {
+                self.pacer.record_request(now);
+                let has_recent_read = self.has_recent_read(now);
+                has_recent_read
+                    .then(|| self.pacer.reserve_start_time(now))
+                    .flatten()
+            }
         };
         self.last_progress_at.get_or_insert(now);
         if !matches!(job.request, Request::Read(_)) {
@@ -202,6 +226,7 @@ impl Scheduler {
             start_time,
             request: job.request,
             completed_cost: self.completed_cost,
+            concurrent_upload_size,
             dequeued_at: now,
         };
         Some((ticket, job))
@@ -216,6 +241,7 @@ impl Scheduler {
         remainder: Option<Job>,
         now: Instant,
     ) {
+        self.update_priority_share(ticket.class, now);
         let queue = &mut self.queues[ticket.class as usize];
         queue.running_count -= 1;
         if matches!(ticket.request, Request::Flush) {
@@ -243,8 +269,15 @@ impl Scheduler {
             return;
         };
         self.speed_estimator.record_transfer(transfer, device_time);
+        if let Some(concurrent_size) = ticket.concurrent_upload_size {
+            self.upload_window
+                .complete_transfer(transfer.size, concurrent_size, device_time);
+        }
         let concurrent_cost = self.started_cost - ticket.completed_cost;
-        if device_time > self.unit_time.mul_f64(2.0 * concurrent_cost as f64) + STALL_MARGIN {
+        let max_time = self.unit_time.mul_f64(2.0 * concurrent_cost as f64) + STALL_MARGIN;
+        // A limited volume is fast between its stalls. On a device that is slow throughout, a read
+        // waits for only one background request, so pacing would gain it nothing.
+        if device_time > max_time && self.get_depth() > 1 {
             self.pacer.record_stall(ticket.class, device_time, now);
         }
         // Equal steps up and down settle where half of the samples are on each side.
@@ -269,7 +302,10 @@ impl Scheduler {
             queued_counts: self.queues.each_ref().map(ClassQueue::get_queued_count),
             depth: self.get_depth(),
             is_slow: self.speed_estimator.is_slow(),
-            paced_requests_per_second: self.pacer.get_rate_limit(now),
+            paced_requests_per_second: self
+                .pacer
+                .get_rate_limit(now)
+                .filter(|_| self.has_recent_read(now)),
         }
     }
 
@@ -279,10 +315,83 @@ impl Scheduler {
         (BACKGROUND_TIME_BUDGET.div_duration_f64(self.unit_time) as usize).clamp(1, MAX_DEPTH)
     }
 
+    fn has_recent_read(&self, now: Instant) -> bool {
+        self.last_read_at
+            .is_some_and(|time| now - time < READ_INTERVAL)
+    }
+
+    /// Returns the class whose first job starts next, and the most bytes that it may transfer.
+    fn select_class(&self, now: Instant) -> Option<(WorkClass, u64)> {
+        let priority_queue = &self.queues[WorkClass::PriorityRepair as usize];
+        if self.priority_share.has_turn()
+            && !priority_queue.jobs.is_empty()
+            && priority_queue.running_count < self.get_depth()
+        {
+            return Some((WorkClass::PriorityRepair, u64::MAX));
+        }
+        if self.priority_share.is_exclusive(now) && priority_queue.running_count > 0 {
+            let can_join_flush =
+                !priority_queue.jobs.is_empty() && self.can_join_flush(WorkClass::PriorityRepair);
+            return can_join_flush.then_some((WorkClass::PriorityRepair, u64::MAX));
+        }
+        let waiting_classes = WorkClass::ALL.into_iter().filter(|class| {
+            let queue = &self.queues[*class as usize];
+            !queue.jobs.is_empty() && queue.running_count < MAX_RUNNING_COUNTS[*class as usize]
+        });
+        let find_class = |is_eligible: fn(&Self, WorkClass) -> bool| {
+            let class = waiting_classes
+                .clone()
+                .find(|class| is_eligible(self, *class))?;
+            Some((class, u64::MAX))
+        };
+        find_class(Self::is_share_due)
+            .or_else(|| {
+                let mut classes = waiting_classes.clone();
+                classes.find_map(|class| Some((class, self.get_free_size(class, now)?)))
+            })
+            .or_else(|| find_class(Self::can_join_flush))
+    }
+
+    /// Returns how many bytes of the first job of `class` the device has room for, if it may start.
+    fn get_free_size(&self, class: WorkClass, now: Instant) -> Option<u64> {
+        if !self.has_free_depth(class) {
+            return None;
+        }
+        match self.queues[class as usize].jobs[0].request.get_transfer() {
+            Some(transfer) if class == WorkClass::Upload && self.has_recent_read(now) => {
+                self.upload_window.get_permitted_size(transfer.size)
+            }
+            _ => Some(u64::MAX),
+        }
+    }
+
+    /// Charges the time since the last completion to `class`, whose request completes `now`.
+    fn update_priority_share(&mut self, class: WorkClass, now: Instant) {
+        let time = self
+            .last_progress_at
+            .map_or(Duration::ZERO, |time| now - time);
+        let is_active = |class: WorkClass| self.queues[class as usize].is_active();
+        let is_contended = is_active(WorkClass::PriorityRepair)
+            && (is_active(WorkClass::Read) || is_active(WorkClass::Upload));
+        match class {
+            WorkClass::Read | WorkClass::Upload if is_contended => {
+                let is_device_queue_long = self.get_depth() == 1;
+                self.priority_share
+                    .record_foreground_time(time, is_device_queue_long)
+            }
+            WorkClass::PriorityRepair if is_contended => {
+                self.priority_share.record_repair_time(time)
+            }
+            WorkClass::PriorityRepair => self.priority_share.clear_credit(),
+            _ => {}
+        }
+    }
+
     fn is_share_due(&self, class: WorkClass) -> bool {
         let queue = &self.queues[class as usize];
-        let required_cost = SHARE_DIVISORS[class as usize] * get_cost(queue.jobs[0].request);
-        class != WorkClass::Read && queue.overtaken_cost >= required_cost
+        SHARE_DIVISORS[class as usize].is_some_and(|divisor| {
+            queue.overtaken_cost >= divisor * get_cost(queue.jobs[0].request)
+        })
     }
 
     fn is_delayed_flush(&self, class: WorkClass, request: Request) -> bool {

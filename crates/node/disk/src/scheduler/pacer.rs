@@ -16,12 +16,11 @@ const DOUBLING_TIME: Duration = Duration::from_secs(120);
 const LIMIT_LIFETIME: Duration = Duration::from_secs(360);
 /// The time constant of the measured rate, and the least time between two decreases.
 const RATE_INTERVAL: Duration = Duration::from_secs(1);
-/// Pacing starts after two stalled reads within this time, and lasts while reads are this recent.
-const READ_INTERVAL: Duration = Duration::from_secs(10);
+/// Pacing starts after two stalled reads within this time.
+const STALL_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Pacer {
-    last_read_at: Option<Instant>,
     last_read_stall_at: Option<Instant>,
     /// The rate of background requests, and the time at which it applied.
     measured_rate: Option<(f64, Instant)>,
@@ -31,14 +30,14 @@ pub(super) struct Pacer {
 }
 
 impl Pacer {
-    pub fn record_read(&mut self, now: Instant) {
-        self.last_read_at = Some(now);
-    }
-
-    /// Counts a background request, and returns when it may start unless it may at once.
-    pub fn reserve_start_time(&mut self, now: Instant) -> Option<Instant> {
+    /// Counts a background request.
+    pub fn record_request(&mut self, now: Instant) {
         let rate = self.get_measured_rate(now) + 1.0 / RATE_INTERVAL.as_secs_f64();
         self.measured_rate = Some((rate, now));
+    }
+
+    /// Returns when a background request may start, unless it may at once.
+    pub fn reserve_start_time(&mut self, now: Instant) -> Option<Instant> {
         let interval = Duration::from_secs_f64(1.0 / self.get_rate_limit(now)?);
         let start_time = self.next_start_time.map_or(now, |time| time.max(now));
         self.next_start_time = Some(start_time + interval);
@@ -53,7 +52,7 @@ impl Pacer {
             None if class == WorkClass::Read => {
                 // Reads that overlapped are one stall.
                 let previous = self.last_read_stall_at.replace(now);
-                previous.is_some_and(|time| (duration..READ_INTERVAL).contains(&(now - time)))
+                previous.is_some_and(|time| (duration..STALL_INTERVAL).contains(&(now - time)))
             }
             None => false,
         };
@@ -66,8 +65,6 @@ impl Pacer {
 
     /// Returns the permitted background requests per second, if there is a limit.
     pub fn get_rate_limit(&self, now: Instant) -> Option<f64> {
-        self.last_read_at
-            .filter(|time| now - *time < READ_INTERVAL)?;
         let exponent = self
             .get_limit_age(now)?
             .div_duration_f64(DOUBLING_TIME)

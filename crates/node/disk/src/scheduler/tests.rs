@@ -107,7 +107,7 @@ fn every_class_keeps_its_share_while_reads_saturate_the_device() {
             / 20
     });
     assert!(
-        matches!(percentages, [48..=54, 11..=14, 25..=28, 2..=3, 2..=3]),
+        matches!(percentages, [48..=54, 11..=14, 30..=33, 2..=3, 2..=3]),
         "{percentages:?}"
     );
 }
@@ -249,6 +249,31 @@ fn steady_device_and_a_single_pause_cause_no_pacing() {
         repair_rate > 197.0 && slow_fraction < 0.01,
         "{repair_rate} {slow_fraction}"
     );
+}
+
+#[test]
+fn repeated_pauses_of_a_device_that_is_slow_throughout_cause_no_pacing() {
+    // The device serves 200 requests a second, and pauses for the last 0.3 s of every 2 s.
+    let (repair_rate, _) = run_rebuild(|start_time, time| {
+        let phase_ms = ((time - start_time).as_millis() % 2000) as u32;
+        let pause_ms = if phase_ms >= 1700 { 2000 - phase_ms } else { 0 };
+        time + (5 + pause_ms) * MILLISECOND
+    });
+    assert!(repair_rate > 167.0, "repair_rate={repair_rate}");
+}
+
+#[test]
+fn stuck_priority_repair_delays_reads_only_until_the_timeout() {
+    let mut model = Model::new();
+    model.push_transfers(Read, 1000);
+    model.push_transfers(WorkClass::PriorityRepair, 1);
+    while model.running.len() != 1 {
+        model.serve_slow_requests(1);
+    }
+    assert_eq!(model.running[0].0.class, WorkClass::PriorityRepair);
+    assert!(model.scheduler.pop_job(model.now).is_none());
+    let later = model.now + Duration::from_secs(2);
+    assert_eq!(model.scheduler.pop_job(later).unwrap().0.class, Read);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod conformance;
 mod durability;
 mod faults;
+mod saturation;
 mod timing;
 
 use bytes::Bytes;
