@@ -29,6 +29,11 @@ const MAX_LONG_STREAM_COUNT: usize = 8192;
 const MAX_RUNNING_QUERY_COUNT: usize = 64;
 const MAX_RUNNING_QUERIES_PER_PARTY: usize = 48;
 
+/// A hospital's scans occupy at most half of the foreground threads' CPUs, or this many threads.
+const MIN_RUNNING_SCAN_COUNT: usize = 2;
+/// With its point queries, a hospital then leaves eight threads to the others.
+const MAX_RUNNING_SCAN_COUNT: usize = 8;
+
 /// Returns the size limit on each message that `caller` sends to a replica.
 pub fn get_max_request_size(caller: Identity) -> usize {
     match caller {
@@ -154,25 +159,39 @@ fn count_items(message: &[u8]) -> Result<usize, DecodeError> {
 /// Admits queries to the blocking threads. One party's backlog waits in that party's own queue.
 pub struct QueryPermits {
     running: Arc<Semaphore>,
-    by_party: Mutex<HashMap<Party, Arc<Semaphore>>>,
-}
-
-impl Default for QueryPermits {
-    fn default() -> Self {
-        Self {
-            running: Arc::new(Semaphore::new(MAX_RUNNING_QUERY_COUNT)),
-            by_party: Mutex::default(),
-        }
-    }
+    /// By party, and by whether the queries are a hospital's scans.
+    by_party: Mutex<HashMap<(Party, bool), Arc<Semaphore>>>,
+    max_scan_count: usize,
 }
 
 impl QueryPermits {
-    pub async fn acquire_permit(&self, caller: Identity) -> [OwnedSemaphorePermit; 2] {
+    pub fn new(thread_count: usize) -> Self {
+        Self {
+            running: Arc::new(Semaphore::new(MAX_RUNNING_QUERY_COUNT)),
+            by_party: Mutex::default(),
+            max_scan_count: (thread_count / 2)
+                .clamp(MIN_RUNNING_SCAN_COUNT, MAX_RUNNING_SCAN_COUNT),
+        }
+    }
+
+    /// A point query is here because it may wait for the disk. Any other one is a scan, which needs
+    /// the CPU, and the kernel shares that by threads.
+    pub async fn acquire_permit(
+        &self,
+        caller: Identity,
+        is_point_query: bool,
+    ) -> [OwnedSemaphorePermit; 2] {
+        let is_hospital_scan = !is_point_query && matches!(caller, Identity::Gateway(_));
+        let max_count = if is_hospital_scan {
+            self.max_scan_count
+        } else {
+            MAX_RUNNING_QUERIES_PER_PARTY
+        };
         let party_permits = self
             .by_party
             .lock()
-            .entry(caller.into())
-            .or_insert_with(|| Arc::new(Semaphore::new(MAX_RUNNING_QUERIES_PER_PARTY)))
+            .entry((caller.into(), is_hospital_scan))
+            .or_insert_with(|| Arc::new(Semaphore::new(max_count)))
             .clone();
         let party_permit = party_permits.acquire_owned().await;
         [party_permit, self.running.clone().acquire_owned().await]
@@ -192,11 +211,20 @@ mod tests {
             let hospital = HospitalId(hospital);
             Identity::Gateway(GatewayId { hospital, index: 0 })
         });
-        let permits = QueryPermits::default();
-        let running: Vec<_> = (0..MAX_RUNNING_QUERY_COUNT)
-            .filter_map(|_| permits.acquire_permit(busy).now_or_never())
-            .collect();
-        assert_eq!(running.len(), MAX_RUNNING_QUERIES_PER_PARTY);
-        assert!(permits.acquire_permit(other).now_or_never().is_some());
+        for (thread_count, expected_scan_count) in [(1, 2), (8, 4), (64, 8)] {
+            let permits = QueryPermits::new(thread_count);
+            let start_queries = |caller, is_point_query| {
+                let start_query = |_| {
+                    permits
+                        .acquire_permit(caller, is_point_query)
+                        .now_or_never()
+                };
+                Vec::from_iter((0..MAX_RUNNING_QUERY_COUNT).filter_map(start_query))
+            };
+            let (scans, lookups) = (start_queries(busy, false), start_queries(busy, true));
+            assert_eq!(scans.len(), expected_scan_count);
+            assert_eq!(lookups.len(), MAX_RUNNING_QUERIES_PER_PARTY);
+            assert_eq!(start_queries(other, false).len(), expected_scan_count);
+        }
     }
 }

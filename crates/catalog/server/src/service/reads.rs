@@ -13,7 +13,7 @@ use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::run_blocking;
 use coravel_protocol::catalog::{CatalogFailure, QueryOutcome};
 use coravel_protocol::query::{GetPosition, Query, TypedQuery};
-use coravel_runtime::read_wall_clock_ms;
+use coravel_runtime::{CpuClass, Executors, read_wall_clock_ms};
 use coravel_types::Identity;
 use minicbor::bytes::ByteVec;
 use openraft::LogIdOptionExt;
@@ -46,11 +46,11 @@ pub struct ReadQueue {
 }
 
 impl ReadQueue {
-    pub fn new() -> (Self, mpsc::Receiver<Waiter>) {
+    pub fn new(executors: &Executors) -> (Self, mpsc::Receiver<Waiter>) {
         let (sender, receiver) = mpsc::channel(MAX_WAITING_COUNT);
         let queue = Self {
             waiters: sender,
-            query_permits: QueryPermits::default(),
+            query_permits: QueryPermits::new(executors.get_thread_count(CpuClass::Read)),
             blocking_time_us: AtomicU64::new(0),
         };
         (queue, receiver)
@@ -223,7 +223,10 @@ pub async fn run_local_query(
         };
         let permit = timeout(
             READ_TIMEOUT,
-            replica.reads.query_permits.acquire_permit(caller),
+            replica
+                .reads
+                .query_permits
+                .acquire_permit(caller, is_point_query),
         )
         .await;
         let _permit = permit.map_err(|_| build_unavailable("too many queries are running"))?;

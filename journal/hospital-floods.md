@@ -1,0 +1,37 @@
+# One hospital's flood, and another's reads
+
+**Goal.** Under one hospital's flood, another has no failure, and its GETs of 1 KiB have a p99 under 200 ms.
+
+## What missed
+
+**These are indications:** one run each on tmpfs, on a shared machine at a load average of 70 to 160. The leader had one CPU, so that a few gateways could saturate it.
+The flood was closed-loop, without retries. The other hospital sent 50 GETs and 50 PUTs a second in an open loop, through its own gateway. None of them failed in any run.
+
+| Flood, on the release build before these changes | Its rate a second | The other's GET: p50; p99, ms |
+|---|---|---|
+| None | | 4; 16 |
+| PUTs of 1 KiB; of 4 MiB | 2,900; 132 | 19; 84 and 3; 16 |
+| DELETEs; single delete markers | 1,900; 1,700 | 23; 77 and 26; 99 |
+| HEADs; GETs of 4 MiB | 17,000; 282 | 2; 33 and 3; 119 |
+| DeleteObjects of 1,000 keys | 10, 31 | 152; **242** and 51; 131 |
+| The same, creating delete markers | 15 | 107; **258** |
+| ListObjects of 1,000 keys | 1,400 | 18; 133 |
+| ListObjectVersions | 760 | 87; **353** |
+
+The leader's memory stayed under 1.1 GiB, with its page cache of 1 GiB, and a node's under 210 MiB.
+
+## Listings
+
+A party could run 48 queries on blocking threads, and the kernel shares a CPU by threads. So the threads of Raft and of the other hospital each got a fiftieth.
+A hospital's scans now run on half as many threads as the replica has foreground threads, between 2 and 8. Its point queries keep 48, because they are on
+those threads only while they wait for the disk.
+
+| This change by itself, development builds | GET p50; p99 before, ms | After | Listings a second, before; after |
+|---|---|---|---|
+| ListObjectVersions | 133; 622 | 14; 41 | 380; 394 |
+| ListObjects | 6; 127 | 5; 20 | 360; 399 |
+
+**The cost:** one hospital's listings get at most half of a replica, and have fewer reads in flight on a cold disk. Slow ones are hedged to other replicas, as before.
+
+**The wrong guess** was that point queries need a fair queue in the gateways' runtime. Six gateways could not saturate one CPU with them. By extrapolation, a hospital that
+fills its request memory has 12,000 queries in flight, which are 0.5 s of one CPU and 65 ms of eight.
