@@ -10,7 +10,7 @@ use crate::socket::connect_socket;
 use crate::stream::ConnectionClass;
 use crate::tunnel::{TunnelOpener, create_tunnel_socket};
 use crate::{ConnectionError, Stream, StreamOptions, TransportError, tls};
-use coravel_types::Identity;
+use coravel_types::{Identity, WorkClass};
 use parking_lot::{Mutex, RwLock};
 use rustls::AlertDescription;
 use std::collections::BTreeMap;
@@ -170,9 +170,11 @@ impl Pool {
                 connection.open_stream(options, now)?,
             ))
         })?;
+        // A saturated link is shared by connection, so a slow pool of this class needs more of them.
+        let needs_link_share = options.is_bulk && options.class == WorkClass::PriorityRepair;
         let should_grow = load > 0
             && tunnel.is_none()
-            && state.transferred_size >= BUSY_TRANSFER_SIZE
+            && (needs_link_share || state.transferred_size >= BUSY_TRANSFER_SIZE)
             && state.connections.len() < MAX_POOL_SIZE;
         let dial_count = state.finished_dial_count;
         drop(state);

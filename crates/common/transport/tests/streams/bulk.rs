@@ -49,6 +49,20 @@ async fn bulk_streams_that_transfer_little_share_one_connection() {
 }
 
 #[tokio::test]
+async fn priority_repairs_that_transfer_little_get_more_connections() {
+    let (mut fixture, mut pairs) = (Fixture::start(), Vec::new());
+    let options = StreamOptions {
+        class: WorkClass::PriorityRepair,
+        ..build_options(BULK_WINDOW)
+    };
+    while fixture.client.get_connection_count() < 3 {
+        assert!(pairs.len() < 200, "the pool does not grow");
+        pairs.push(fixture.open_pair(options).await);
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[tokio::test]
 async fn stalled_consumer_answers_pings_and_sees_the_end_of_its_stream() {
     let mut fixture = Fixture::start();
     let (mut client, mut server) = fixture.open_pair(build_options(BULK_WINDOW)).await;
