@@ -235,6 +235,8 @@ late timer; and an off-by-one in the bound for direct decryption.
 
 ## The resulting rules, as of 0.9.0
 
+[uneven-machines.md](uneven-machines.md) has later changes of the delay window and the congestion control.
+
 ### Pools
 
 A dialer pools connections by identity, address and class. Only bulk uploads use the upload class. A pool starts with one connection, which small

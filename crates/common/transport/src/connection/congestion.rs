@@ -4,9 +4,12 @@ use super::Connection;
 use crate::link::{DelayWindow, Link, compute_hold_duration};
 use crate::socket::{MAX_LOCAL_ROUND_TRIP, Socket};
 use coravel_runtime::CpuClass;
+use coravel_runtime::simulator::RoundTrips;
 use coravel_types::WorkClass;
 use std::mem;
 use tokio::time::Instant;
+
+const ETHERNET_SEGMENT_SIZE: u32 = 1448;
 
 pub(super) enum SendPolicy {
     /// Holds the class gate while the link delays the connection.
@@ -25,16 +28,21 @@ pub(super) enum SendPolicy {
 }
 
 impl SendPolicy {
+    /// Also selects the socket's congestion control.
     pub fn new(class: CpuClass, socket: &Socket, link: &Link, now: Instant) -> Self {
         if class != CpuClass::Background {
+            socket.select_congestion_control();
             let (class, blocked_at) = (WorkClass::Read, now);
             return Self::Foreground { class, blocked_at };
         }
         let round_trips = socket.read_round_trips().unwrap_or_default();
+        if !can_reno_recover(round_trips) {
+            socket.select_congestion_control();
+        }
         if round_trips.min <= MAX_LOCAL_ROUND_TRIP {
             return Self::LocalBackground;
         }
-        let window = DelayWindow::new(round_trips.min, &link.background_start_rate.lock(), now);
+        let window = DelayWindow::new(round_trips.min, &link.background_paths.lock(), now);
         let max_rate = window.compute_max_rate(round_trips);
         socket.set_max_pacing_rate(max_rate);
         Self::Background { window, max_rate }
@@ -62,7 +70,7 @@ impl SendPolicy {
                 if window.record_write(size, now)
                     && let Some(round_trips) = socket.read_round_trips()
                 {
-                    window.update_size(round_trips, &mut link.background_start_rate.lock(), now);
+                    window.update_size(round_trips, &mut link.background_paths.lock(), now);
                     let rate = window.compute_max_rate(round_trips);
                     if mem::replace(max_rate, rate) != rate {
                         tracing::debug!(?rate, ?round_trips, "changed a pacing rate");
@@ -74,6 +82,13 @@ impl SendPolicy {
     }
 }
 
+/// Returns whether loss slows Reno no more than within a site. Its rate is proportional to the
+/// segment size over the round trip. BBR would be a second delay window, which jitter closes
+/// (journal/uneven-machines.md).
+fn can_reno_recover(round_trips: RoundTrips) -> bool {
+    round_trips.min * ETHERNET_SEGMENT_SIZE <= MAX_LOCAL_ROUND_TRIP * round_trips.max_segment_size
+}
+
 impl Connection {
     /// Passes the round trip of an answered probe to the queue monitor.
     pub(super) fn report_probe(&self, now: Instant) {
@@ -83,6 +98,26 @@ impl Connection {
         {
             let delay = round_trip.saturating_sub(round_trips.min);
             self.link.inbound_queue.lock().record_delay(delay, now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    #[test]
+    fn larger_segments_keep_reno_on_longer_paths() {
+        for (max_segment_size, round_trip_ms, expected) in
+            [(1448, 1, false), (8948, 3, true), (8948, 4, false)]
+        {
+            let round_trips = RoundTrips {
+                min: Duration::from_millis(round_trip_ms),
+                max_segment_size,
+                ..RoundTrips::default()
+            };
+            assert_eq!(can_reno_recover(round_trips), expected, "{round_trips:?}");
         }
     }
 }
