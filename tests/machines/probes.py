@@ -3,6 +3,7 @@
 import hashlib
 import mmap
 import os
+import random
 import socket
 import threading
 import time
@@ -10,6 +11,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 from member import Member
 from processes import sleep_until
@@ -20,6 +22,7 @@ PEER_COUNT = 4
 DISK_THREAD_COUNT = 4
 DISK_BLOCK_COUNT = 64
 SOCKET_TIMEOUT_SECONDS = 10
+ROUND_TRIP_HOST_COUNT = 24
 
 
 def measure_rate(process_block: Callable[[int], int], thread_count: int, end_time: float) -> float:
@@ -116,8 +119,29 @@ def measure_link(member: Member, start_time: float, seconds: float) -> dict[str,
     return {"link_rate": link_rate, "link_busy_cores": busy_cores, "receive_rate": receive_rate}
 
 
-def measure_machine(member: Member, start_time: float, seconds: float) -> dict[str, float]:
-    result = measure_link(member, start_time, seconds) | {"core_count": os.cpu_count()}
+def measure_round_trips(member: Member, end_time: float) -> dict[str, list[float]]:
+    """Connects twice to some storage machines, whose probe port is closed. Some networks delay a first packet."""
+
+    def measure_refusal(host: str) -> float:
+        start_time = time.time()
+        with suppress(OSError):
+            socket.create_connection((host, member.layout.get_probe_port()), SOCKET_TIMEOUT_SECONDS).close()
+        return round(1e3 * (time.time() - start_time), 1)
+
+    hosts = [machine.host for machine in member.layout.list_machines("storage")]
+    result: dict[str, list[float]] = {"first_round_trips_ms": [], "later_round_trips_ms": []}
+    for host in random.sample(hosts, min(ROUND_TRIP_HOST_COUNT, len(hosts))):
+        for samples in result.values():
+            samples.append(measure_refusal(host))
+        if time.time() > end_time:
+            break
+    return result
+
+
+def measure_machine(member: Member, start_time: float, seconds: float) -> dict[str, Any]:
+    result: dict[str, Any] = measure_link(member, start_time, seconds) | {"core_count": os.cpu_count()}
     if member.machine.role == "storage":
         result |= measure_disk(member.work_directory, seconds / 10)
+    else:
+        result |= measure_round_trips(member, time.time() + seconds / 4)
     return result | {"md5_rate": measure_cores(seconds / 10)}

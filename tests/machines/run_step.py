@@ -8,9 +8,11 @@ import argparse
 import signal
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, fields
 from pathlib import Path
 
+from layout import SMALL_SIZE
 from member import Member
 from probes import measure_machine
 from processes import sleep_until, wait_until
@@ -19,6 +21,8 @@ from rounds import Schedule, run_round
 from stages import list_stored_objects, parse_stage, run_stages
 
 PRELOAD_RETRY_COUNT = 3
+# Refused uploads leave thousands of short ranges, and each takes a process.
+SHORT_RANGE_PROCESS_COUNT = 4
 
 
 def form_cluster(member: Member, timeout: float) -> None:
@@ -47,7 +51,10 @@ def form_cluster(member: Member, timeout: float) -> None:
 def visit_objects(member: Member, mode: str, retry_count: int) -> Record:
     start_time = time.time()
     client, ranges = member.create_client(), list_stored_objects(member)
-    counts = [client.count_failures(mode, objects, retry_count) for objects in ranges]
+    counts = [client.count_failures(mode, objects, retry_count) for objects in ranges if objects.size >= SMALL_SIZE]
+    with ThreadPoolExecutor(SHORT_RANGE_PROCESS_COUNT) as pool:
+        tiny_ranges = (objects for objects in ranges if objects.size < SMALL_SIZE)
+        counts += pool.map(lambda objects: client.count_failures(mode, objects, retry_count), tiny_ranges)
     failed_request_count, failed_object_count = map(sum, zip(*counts, strict=True))
     size_bytes = sum(objects.count_bytes() for objects in ranges)
     if failed_request_count:

@@ -5,11 +5,12 @@ MB and GB are decimal. Times are seconds from the loss of the operator, or from 
 
 import json
 import math
+import re
 import sys
 from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import chain, pairwise
 from pathlib import Path
 from statistics import median
 
@@ -19,6 +20,7 @@ from utilization import (
     compute_idle_share,
     compute_limits,
     compute_percentile,
+    compute_read_limit,
     compute_time_shares,
     list_percentiles,
     list_servers,
@@ -29,7 +31,9 @@ from utilization import (
 FIRST_SECONDS = 5
 GAUGE_DELAY_SECONDS = 2
 STRAGGLER_COUNT = 5
+MAX_STEAL_SHARE = 0.1
 PHASE_PERCENTS = (50, 90, 100)
+FAILURE_PATTERN = re.compile(r"requests failed, after p50_ms=([\d.]+) p99_ms=([\d.]+)")
 RESTORED_BYTES = "repair_restored_bytes_total"
 
 
@@ -46,21 +50,33 @@ def select_role(machines: list[MachineHistory], role: str) -> list[MachineHistor
     return [machine for machine in machines if machine.role == role]
 
 
+def summarize_latencies(values: list[float]) -> Record:
+    return {
+        "count": len(values),
+        "failed": sum(map(math.isinf, values)),
+        "p50_ms": compute_percentile(values, 50),
+        "p99_ms": compute_percentile(values, 99),
+    }
+
+
 def summarize_requests(results: list[Record], interval: Interval) -> Record:
     """Covers the requests that were scheduled in `interval`. A failure counts as an infinite latency."""
     latencies: dict[str, list[float]] = {}
     for result in results:
         for kind, requests in result["requests"].items():
             latencies.setdefault(kind, []).extend(ms for time, _, ms in requests if interval[0] <= time < interval[1])
-    return {
-        kind: {
-            "count": len(values),
-            "failed": sum(map(math.isinf, values)),
-            "p50_ms": compute_percentile(values, 50),
-            "p99_ms": compute_percentile(values, 99),
-        }
-        for kind, values in latencies.items()
-    }
+    return {kind: summarize_latencies(values) for kind, values in latencies.items()}
+
+
+def summarize_reads_by_steal(gateways: list[MachineHistory], step: str, interval: Interval) -> Record:
+    """Splits the large reads by whether the host withheld `MAX_STEAL_SHARE` of their gateway's cores."""
+    latencies: dict[str, list[float]] = {"low": [], "high": []}
+    for gateway in (gateway for gateway in gateways if step in gateway.results):
+        for time, _, ms in gateway.results[step]["requests"].get("large_reads", []):
+            if interval[0] <= time < interval[1]:
+                share = compute_time_shares(gateway, (time - 0.25, time + 0.75))["steal"]
+                latencies["low" if share < MAX_STEAL_SHARE else "high"].append(ms)
+    return {name: summarize_latencies(values) for name, values in latencies.items()}
 
 
 def measure_progress(machine: MachineHistory, series: Series, interval: Interval) -> TargetProgress:
@@ -163,6 +179,8 @@ def summarize_round(machines: list[MachineHistory], name: str, admin: Record) ->
         "load_client_cores": list_percentiles(load["client_cpu_seconds"] / admin["load_seconds"] for load in loads),
         "utilization": {role: summarize_utilization(group, until_90_percent) for role, group in groups.items()},
         "requests": {label: summarize_requests(loads, interval) for label, interval in intervals.items()},
+        "large_reads_by_steal": summarize_reads_by_steal(groups["gateways"], name, rebuild),
+        "large_read_limit": compute_read_limit(groups["gateways"], name, rebuild),
     }
 
 
@@ -174,7 +192,30 @@ def summarize_stages(machines: list[MachineHistory], name: str, admin: Record) -
         start_time = interval[1]
         roles = ("storage", "gateway", "catalog")
         utilization = {role: summarize_utilization(select_role(machines, role), interval) for role in roles}
-        yield stage | {"requests": summarize_requests(loads, interval), "utilization": utilization}
+        replicas = list_servers(select_role(machines, "catalog"))
+        counts = (series.compute_increase("catalog_leader_changes", interval) for series in replicas)
+        yield stage | {
+            "requests": summarize_requests(loads, interval),
+            "leader_change_count": round(max(counts, default=0)),
+            "utilization": utilization,
+        }
+
+
+def summarize_failure_durations(machines: list[MachineHistory]) -> Record:
+    """Lists the percentiles, among the load processes with a failure, of the time that their failures took."""
+    matches = (FAILURE_PATTERN.search(line) for machine in machines for _, line in machine.load_errors)
+    columns = zip(*(map(float, match.groups()) for match in matches if match), strict=True)
+    return dict(zip(("p50_ms", "p99_ms"), map(list_percentiles, columns), strict=False))
+
+
+def summarize_probes(probes: list[Record]) -> Record:
+    def list_values(name: str) -> list[float]:
+        values = [probe[name] for probe in probes]
+        if name.endswith("_ms"):
+            return list_percentiles(chain(*values), (50, 90, 99))
+        return list_percentiles(value / (1e6 if name.endswith("_rate") else 1) for value in values)
+
+    return {name: list_values(name) for name in probes[0]}
 
 
 def summarize_visit(results: list[Record]) -> Record:
@@ -190,12 +231,15 @@ def summarize_steps(machines: list[MachineHistory]) -> Iterator[Record]:
 
     messages = (message for machine in machines for message in machine.messages)
     load_errors = (message for machine in machines for message in machine.load_errors)
-    yield {"step": "logs", "messages": count_messages(messages), "load_errors": count_messages(load_errors)}
+    yield {
+        "step": "logs",
+        "messages": count_messages(messages),
+        "load_errors": count_messages(load_errors),
+        "failure_durations": summarize_failure_durations(machines),
+    }
     for role in ("storage", "gateway"):
         if probes := list_results(role, "probe"):
-            units = {name: 1e6 if name.endswith("_rate") else 1 for name in probes[0]}
-            values = {name: list_percentiles(probe[name] / unit for probe in probes) for name, unit in units.items()}
-            yield {"step": "probe", "role": role} | values
+            yield {"step": "probe", "role": role} | summarize_probes(probes)
     for name in ("preload", "verify"):
         if results := list_results("gateway", name):
             yield {"step": name} | summarize_visit(results)

@@ -78,5 +78,7 @@ def test_rounds_rebuild_every_object_through_a_pause_and_a_restart(tmp_path):
         assert summary["requests"]["healthy"]["small_reads"]["failed"] == 0, summary
         assert 0 < summary["phases"]["first_byte"][-1] <= summary["phases"]["end"][-1], summary
         assert 0 < max(summary["limit_seconds"].values()) < summary["seconds"], summary
+        limit = summary["large_read_limit"]
+        assert not summary["requests"]["rebuild"]["large_reads"]["count"] or limit["p99_ms"] > 0, summary
         assert abs(sum(summary["utilization"]["helpers"]["core_percent"].values()) - 100) < 1, summary
     assert summaries[-1]["requests"]["tiny_writes"]["count"] > 0, summaries[-1]

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from itertools import pairwise
 from statistics import mean
 
+from layout import LARGE_SIZE, SMALL_SIZE
 from records import Interval, MachineHistory, Record, Series
 from sampling import BUSY_STATES
 
@@ -113,3 +114,18 @@ def compute_limits(targets: list[MachineHistory], helpers: list[MachineHistory],
         "target_disks": compute_seconds(targets, "disk_write_rate", "node_received_bytes_total"),
     }
     return {name: round(seconds, 1) for name, seconds in limits.items()}
+
+
+def compute_read_limit(gateways: list[MachineHistory], step: str, interval: Interval) -> Record:
+    """Returns the latency of the large reads if each gateway served its arrivals in order, at its link's rate.
+
+    Nodes, round trips and uploads take no time. Empty without the step `probe`.
+    """
+    sizes, latencies = {"large_reads": LARGE_SIZE, "small_reads": SMALL_SIZE}, []
+    for results in (gateway.results for gateway in gateways if gateway.results.keys() >= {"probe", step}):
+        requests, end_time = results[step]["requests"], 0.0
+        for time, size in sorted((row[0], size) for kind, size in sizes.items() for row in requests.get(kind, [])):
+            end_time = max(end_time, time) + size / results["probe"]["receive_rate"]
+            if size == LARGE_SIZE and interval[0] <= time < interval[1]:
+                latencies.append(1e3 * (end_time - time))
+    return {f"p{percent}_ms": round(compute_percentile(latencies, percent)) for percent in (50, 99) if latencies}

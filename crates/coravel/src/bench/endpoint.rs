@@ -105,7 +105,7 @@ impl LoadArguments {
                 .await?
                 .concat()
         };
-        let mut error_count = 0;
+        let mut failure_durations = Vec::new();
         for sample in samples {
             let time =
                 (start_time + (sample.scheduled_at - started_at)).duration_since(UNIX_EPOCH)?;
@@ -114,9 +114,19 @@ impl LoadArguments {
                 "{:.3},{index},{latency_ms:.1}",
                 time.as_secs_f64()
             ))?;
-            error_count += u64::from(latency_ms.is_infinite());
+            failure_durations.extend(latency_ms.is_infinite().then_some(sample.duration));
         }
-        ensure!(error_count == 0, "{error_count} requests failed");
+        failure_durations.sort();
+        let error_count = failure_durations.len();
+        let get_percentile_ms = |percent: usize| {
+            failure_durations[(error_count * percent).div_ceil(100) - 1].as_millis()
+        };
+        ensure!(
+            error_count == 0,
+            "{error_count} requests failed, after p50_ms={} p99_ms={}",
+            get_percentile_ms(50),
+            get_percentile_ms(99)
+        );
         Ok(())
     }
 }

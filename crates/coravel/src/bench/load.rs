@@ -33,6 +33,8 @@ pub struct RequestSample {
     pub scheduled_at: Instant,
     /// From `scheduled_at` to the last byte. Infinite if the request failed.
     pub latency_ms: f64,
+    /// From `scheduled_at` to the last byte or the failure.
+    pub duration: Duration,
 }
 
 pub struct Workload {
@@ -176,8 +178,9 @@ impl Workload {
         scheduled_at: Instant,
         result: Result<()>,
     ) -> RequestSample {
+        let duration = scheduled_at.elapsed();
         let latency_ms = match result {
-            Ok(()) => scheduled_at.elapsed().as_secs_f64() * 1e3,
+            Ok(()) => duration.as_secs_f64() * 1e3,
             Err(error) => {
                 if self.error_count.fetch_add(1, Ordering::Relaxed) < MAX_PRINTED_ERROR_COUNT {
                     print_diagnostic(format_args!("{kind:?} of object {object_index}: {error:#}"));
@@ -190,6 +193,7 @@ impl Workload {
             object_index,
             scheduled_at,
             latency_ms,
+            duration,
         }
     }
 }

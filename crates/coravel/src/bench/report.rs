@@ -141,6 +141,7 @@ mod tests {
                 object_index: 0,
                 scheduled_at: get_time(seconds),
                 latency_ms,
+                duration: Duration::ZERO,
             })),
             reported_rates: Vec::new(),
         };
