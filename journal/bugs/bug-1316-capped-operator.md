@@ -1,20 +1,25 @@
-# Bug 1316: a short rebuild can stay with a capped operator (open)
+# Bug 1316: a short rebuild could stay with a capped operator
 
 **Found by** a model that repeated `rebuild_omits_an_operator_that_has_capped_its_help` at a load average near 170. In one of eight runs,
-5 of 105 MB were restored in 60 s, which is below the cap of 200 kB/s. The scheduler's model is as slow in a quarter of its seeds, if the target's disk is slow.
+5 of 105 MB were restored in 60 s, which is below the cap of 200 kB/s. The scheduler's model was as slow in a quarter of its seeds, if the target's disk was slow.
 
-**Probable cause.** A chain's speed counts for all four helpers. Once the running chains all include the capped operator, the healthy
-ones look as slow as it does, and no batch ends to make room for a chain without it. The cluster's logs do not show its choices.
+**Cause.** A chain's speed counts for all four helpers, so a healthy node whose only chain includes the capped operator looks as slow as that does. Three rules then failed:
+the healthy node was taken for the slow one; the replacement's speed came from the chain that it was to replace; and a target with a slow disk took every wait for a queue.
 
-| Tried in the model | Rebuilds under 10 s, of 300 |
+**Fix.** A helper [reports](../helper-reports.md) what its cap or its disk's queue will cost a batch, and the target no longer guesses from its own disk. A slow link is not
+reported, so the other two rules changed too.
+
+| In the model, with an operator that reports nothing | Rebuilds under 10 s, of 300 |
 |---|---|
 | Unchanged | 226 |
-| A: a slow operator takes precedence over a slow node | 252 |
-| B: a node's sample is that of its fastest chain, not their mean | 222 |
-| C: a batch's own speed counts after 2 s | 226 |
-| D: a restart is not counted as an attempt | 226 |
-| A and B; A, B and C | 266; 271 |
+| Earlier attempts, not kept: an operator takes precedence over a node; a node's sample is its fastest chain's; both | 252; 222; 266 |
+| Earlier attempts, not kept: a batch's own speed counts after 2 s; a restart is no attempt | 226; 226 |
+| Restarts for the [required rate](../repair-deadline.md), with or without the rule for slow disks | 284 |
+| Also: the shares of a node and of its operator are multiplied | 298 |
+| Also: starved batches give no samples | 299 |
+| Also: a replacement's node has at least a quarter of its operator's speed | 300, and 3,000 of 3,000 |
 
-None is a fix, and each would need new measurements on hard disks, so none was kept. A helper could instead report that its cap delays a batch.
+The slowest of the 300 takes about 2.2 s without a report, 1.9 s with one, and 1.9 s with that operator stopped.
 
-**Test.** `target_with_a_slow_disk_always_leaves_a_capped_operator_in_a_short_rebuild` is expected to fail. The cluster test now runs alone.
+**Tests.** `target_with_a_slow_disk_always_leaves_a_capped_operator_in_a_short_rebuild`, with its seeds and limit unchanged, and
+`operator_that_reports_its_cap_delays_a_short_rebuild_like_a_stopped_one`.

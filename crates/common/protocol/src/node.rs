@@ -89,8 +89,9 @@ pub enum NodeRequest {
         map_version: MapVersion,
     },
     /// The next party of the chain, or, for a copy, the group's
-    /// current owner in this node's slot. Reply: `()`, followed by data messages that hold the
-    /// items' blocks in order and may span items. An empty message announces a `BatchNotice`.
+    /// current owner in this node's slot. Reply: `Vec<DelayReport>`, the callee's last. An empty one
+    /// is encoded like `()`. Data messages follow, which hold the items' blocks in order and may
+    /// span items. An empty message announces a `BatchNotice`.
     #[n(9)]
     RepairBatch(#[n(0)] Box<BatchRequest>),
     /// Administrators, because the node may be cut off from the catalog.
@@ -255,6 +256,20 @@ pub struct BatchRequest {
     /// `None` means `Aes128Ctr`, the only one below feature level 9.
     #[n(5)]
     pub mask_cipher: Option<MaskCipher>,
+    /// Asks for `DelayReport`s in the reply, which is then sent at the batch's admission. A helper
+    /// of release 0.9 drops this field, so neither it nor its predecessors report.
+    #[n(6)]
+    pub reports_delays: Option<bool>,
+}
+
+/// How long one helper expects a batch to wait for its own disk, or to take under its own cap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct DelayReport {
+    #[n(0)]
+    pub delay_ms: u32,
+    /// Authenticates a relayed report to the target. Zero in a copy.
+    #[cbor(n(1), with = "minicbor::bytes")]
+    pub tag: [u8; 32],
 }
 
 /// The keystream of a chain's masks.

@@ -168,6 +168,17 @@ impl Stream {
         self.send_payload(Payload::Owned(message)).await
     }
 
+    /// Completes when the peer accepts another message, so that the caller need not hold one
+    /// meanwhile. Cancel-safe.
+    pub async fn wait_for_credit(&self) -> Result<(), TransportError> {
+        poll_fn(|context| {
+            let mut state = self.connection.state.lock();
+            state.abort_truncated_stream(self.id);
+            state.poll_credit(self.id, context)
+        })
+        .await
+    }
+
     /// One call may run beside one of `receive_buffer`.
     pub(crate) async fn send_payload(&self, message: Payload<'_>) -> Result<(), TransportError> {
         let size = message.len();
@@ -178,12 +189,7 @@ impl Stream {
         for _ in 0..=size.min(MAX_CHUNK_SIZE) / BYTES_PER_BUDGET_UNIT {
             tokio::task::coop::consume_budget().await;
         }
-        poll_fn(|context| {
-            let mut state = state.lock();
-            state.abort_truncated_stream(id);
-            state.poll_credit(id, context)
-        })
-        .await?;
+        self.wait_for_credit().await?;
         if size <= MAX_STAGED_MESSAGE_SIZE && state.lock().stage_message(id, &message)? {
             // The woken driver may wait on this thread until the reading task yields, which it does
             // only when its earlier streams are empty.

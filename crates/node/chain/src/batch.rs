@@ -7,6 +7,7 @@ use coravel_store::StoreError;
 use coravel_types::{NodeId, ProjectionDigests};
 use futures::future::BoxFuture;
 use std::ops::Range;
+use std::time::Duration;
 
 /// The request for a batch must fit in one message.
 pub const MAX_BATCH_ITEM_COUNT: usize = 256;
@@ -31,8 +32,12 @@ impl Source {
     }
 }
 
-/// Called with the size of each received message. The next message is not received before the
-/// result completes, but a failure of the link ends the batch meanwhile.
+/// Called once the source has admitted the batch, with the delay that each of its nodes expects.
+/// A node speaks only for itself. One without an authentic report is omitted.
+pub type AdmissionCallback = Box<dyn FnOnce(Vec<(NodeId, Duration)>) + Send>;
+
+/// Called with the size of each received message. The batch holds only that message, and no memory
+/// for its projections, until the first result completes. A failure of the link ends the wait.
 pub type ReceiveCallback = Box<dyn FnMut(u64) -> BoxFuture<'static, ()> + Send>;
 
 /// Each item gets at most one event, in any order. Unless the last event is `Aborted`, each gets one.

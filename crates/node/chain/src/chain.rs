@@ -1,15 +1,18 @@
 //! One node's part in private repair, as a helper and as a target.
 
-use crate::batch::{BatchError, BatchEvent, ItemOutcome, ReceiveCallback, ReceivedRange, Source};
+use crate::batch::{
+    AdmissionCallback, BatchError, BatchEvent, ItemOutcome, ReceiveCallback, ReceivedRange, Source,
+};
 use crate::config::ChainConfig;
 use crate::helper_permits::HelperPermits;
+use crate::load::HelperLoad;
 use crate::map_waiter::MapWaiter;
 use crate::mask::{MaskKeys, Masks};
 use crate::metrics::HelperMetrics;
 use crate::plan::{CertifiedPlan, PlanError};
 use crate::rate_limiter::RateLimiter;
 use crate::target::{Attempt, commit_ranges, read_stored_stripe};
-use coravel_protocol::node::BatchRequest;
+use coravel_protocol::node::{BatchRequest, DelayReport};
 use coravel_rpc::NodeClient;
 use coravel_runtime::Executors;
 use coravel_service::MetricsRegistry;
@@ -28,6 +31,7 @@ pub(crate) struct ChainContext {
     pub nodes: NodeClient,
     pub metrics: HelperMetrics,
     pub helper_permits: HelperPermits,
+    pub helper_load: HelperLoad,
     pub map_waiter: MapWaiter,
     helper_rate_limiter: Option<RateLimiter>,
     mask_keys: MaskKeys,
@@ -44,6 +48,26 @@ impl ChainContext {
     pub fn derive_masks(&self, plan: &CertifiedPlan, position: usize) -> Result<Masks, PlanError> {
         let credentials = self.nodes.get_view().get_endpoint().get_credentials();
         self.mask_keys.derive_masks(&credentials, plan, position)
+    }
+
+    pub fn sign_report(
+        &self,
+        plan: &CertifiedPlan,
+        position: usize,
+        delay_ms: u32,
+    ) -> Result<DelayReport, PlanError> {
+        let credentials = self.nodes.get_view().get_endpoint().get_credentials();
+        self.mask_keys
+            .sign_report(&credentials, plan, position, delay_ms)
+    }
+
+    pub fn verify_reports(
+        &self,
+        plan: &CertifiedPlan,
+        reports: &[DelayReport],
+    ) -> Vec<(NodeId, DelayReport)> {
+        let credentials = self.nodes.get_view().get_endpoint().get_credentials();
+        self.mask_keys.verify_reports(&credentials, plan, reports)
     }
 
     pub fn get_executors(&self) -> &Executors {
@@ -78,6 +102,7 @@ impl Chain {
             store,
             metrics: HelperMetrics::register_metrics(registry),
             helper_permits: HelperPermits::new(config.max_helper_streams),
+            helper_load: HelperLoad::default(),
             map_waiter: MapWaiter::new(nodes.get_view().clone()),
             helper_rate_limiter: config.max_helper_bytes_per_second.map(RateLimiter::new),
             mask_keys: MaskKeys::default(),
@@ -124,12 +149,14 @@ impl Chain {
         source: Source,
         items: Vec<BatchItem>,
         class: WorkClass,
+        on_admission: Option<AdmissionCallback>,
         on_receive: ReceiveCallback,
     ) -> impl futures::Stream<Item = BatchEvent> + Send + use<> {
         let attempt = Attempt {
             context: self.0.clone(),
             source,
             class,
+            on_admission,
             on_receive,
         };
         stream::once(attempt.restore_items(items)).flat_map(stream::iter)

@@ -5,11 +5,14 @@ use crate::chain::ChainContext;
 use crate::failure::refuse_plan;
 use crate::inbound::{DataMessage, InboundLink, Input, LinkOptions, Sender};
 use crate::layout::{BatchCursor, BatchSizes, compute_message_size};
+use crate::load::BatchLoad;
 use crate::metrics::GaugeGuard;
 use crate::outbound::OutboundLink;
 use crate::own_blocks::{OwnBlocks, Role};
 use crate::plan::{CertifiedPlan, HELPER_COUNT, PlanError, authorize_copy, check_items};
-use coravel_protocol::node::{BatchRequest, HelperFault, NodeFailure, RepairMethod, RepairPlan};
+use coravel_protocol::node::{
+    BatchRequest, DelayReport, HelperFault, NodeFailure, RepairMethod, RepairPlan,
+};
 use coravel_runtime::Buffer;
 use coravel_transport::{Stream, TransportError};
 use coravel_types::{ClusterMap, Identity, ProjectionDigests};
@@ -112,6 +115,21 @@ fn authorize_request(
     }
 }
 
+fn build_report(context: &ChainContext, role: &Role) -> Result<DelayReport, PlanError> {
+    let delay = context.helper_load.estimate_delay(
+        context.store.is_disk_slow(),
+        context.config.max_helper_bytes_per_second,
+    );
+    let delay_ms = u32::try_from(delay.as_millis()).unwrap_or(u32::MAX);
+    match role {
+        Role::Helper { plan, position } => context.sign_report(plan, *position, delay_ms),
+        Role::PreviousOwner { .. } => Ok(DelayReport {
+            delay_ms,
+            tag: [0; _],
+        }),
+    }
+}
+
 async fn send_batch(
     context: &ChainContext,
     caller: Identity,
@@ -144,11 +162,14 @@ async fn send_batch(
     );
     let permit = permit.ok_or(NodeFailure::Busy)?;
     let _in_flight = GaugeGuard::new(&context.metrics.streams, 1);
+    let load = context.helper_load.add_batch(sizes.total_size);
+    let report = request.reports_delays.map(|_| build_report(context, &role));
+    let report = report.transpose().map_err(refuse_plan)?;
     // The disk reads while the request travels to the first helper and its blocks come back.
     let reader = context
         .store
         .read_batch(items, options.class, permit.read_ahead_size);
-    let source = match role {
+    let mut source = match role {
         Role::Helper { ref plan, position } if position > 0 => {
             let options = LinkOptions {
                 window_size: permit.window_size,
@@ -167,11 +188,17 @@ async fn send_batch(
             message_size: compute_message_size(request.window_size),
         },
     };
+    if let Some(report) = report {
+        let mut reports = source.receive_reports().await?;
+        reports.push(report);
+        source.run_send(output.accept_batch(reports)).await?;
+    }
     let mut pipeline = Pipeline {
         context,
         source,
         own_blocks: OwnBlocks::new(context, &role, items, reader),
         output,
+        load,
         sends_digests: is_last,
         finished_count: 0,
     };
@@ -188,6 +215,13 @@ enum InputSource<'a> {
 }
 
 impl InputSource<'_> {
+    async fn receive_reports(&mut self) -> Result<Vec<DelayReport>, AttributedFault> {
+        match self {
+            Self::Predecessor(link) => link.receive_reports().await,
+            Self::Local { .. } => Ok(Vec::new()),
+        }
+    }
+
     /// The input of the items before `first_item_index` is of no use any more.
     async fn receive_input(&mut self, first_item_index: usize) -> Result<Input, AttributedFault> {
         match self {
@@ -237,6 +271,7 @@ struct Pipeline<'a> {
     source: InputSource<'a>,
     own_blocks: OwnBlocks<'a>,
     output: &'a mut OutboundLink,
+    load: BatchLoad,
     sends_digests: bool,
     /// The items that are complete or have failed in the output.
     finished_count: usize,
@@ -244,10 +279,14 @@ struct Pipeline<'a> {
 
 impl Pipeline<'_> {
     async fn send_items(&mut self, item_count: usize) -> Result<(), ServeError> {
-        if let Err(failure) = self.own_blocks.open_item(0).await {
+        let failure = self.own_blocks.open_item(0).await.err();
+        self.load.record_first_read();
+        if let Some(failure) = failure {
             self.fail_item(failure).await?;
         }
         while self.finished_count < item_count {
+            // A blocked chain then holds one message per link, and none within a helper.
+            self.source.run_send(self.output.wait_for_credit()).await?;
             match self.source.receive_input(self.finished_count).await? {
                 Input::Blocks(message) => self.process_message(message).await?,
                 Input::ItemFailed { item_index, .. } if item_index < self.finished_count => {}
@@ -313,6 +352,7 @@ impl Pipeline<'_> {
         };
         self.source.run_send(send).await?;
         self.context.metrics.sent_bytes.inc_by(size);
+        self.load.record_sent_bytes(size);
         Ok(())
     }
 

@@ -4,7 +4,9 @@ use crate::batch::AttributedFault;
 use crate::chain::ChainContext;
 use crate::layout::{BatchCursor, BatchSizes, Fragment};
 use crate::plan::CertifiedPlan;
-use coravel_protocol::node::{BatchNotice, BatchRequest, HelperFault, NodeFailure, NodeRequest};
+use coravel_protocol::node::{
+    BatchNotice, BatchRequest, DelayReport, HelperFault, NodeFailure, NodeRequest,
+};
 use coravel_rpc::{NodeError, receive_reply};
 use coravel_runtime::Buffer;
 use coravel_transport::{AbortReason, Stream, StreamOptions, TransportError};
@@ -199,6 +201,13 @@ impl<'a> InboundLink<'a> {
         sender.attribute_error(stream.wait_until_failed().await.into())
     }
 
+    /// Waits for the reply. Returns the unverified reports of the last helpers up to the sender.
+    pub async fn receive_reports(&mut self) -> Result<Vec<DelayReport>, AttributedFault> {
+        let receiver = &mut self.receiver;
+        let result = self.timer.run_step(receiver.receive_reply()).await;
+        result.map_err(|error| receiver.sender.attribute_error(error))
+    }
+
     /// Requires an incomplete batch. A stream that ends early, or a message that is not whole
     /// blocks, is an error.
     pub async fn receive_input(&mut self) -> Result<Input, AttributedFault> {
@@ -209,11 +218,19 @@ impl<'a> InboundLink<'a> {
 }
 
 impl Receiver<'_> {
+    async fn receive_reply(&mut self) -> Result<Vec<DelayReport>, NodeError> {
+        let reports: Vec<_> = receive_reply(&mut self.stream).await?;
+        self.has_reply = true;
+        if reports.len() > self.sender.earlier_helpers.len() + 1 {
+            return Err(report_violation("the reply has more reports than helpers"));
+        }
+        Ok(reports)
+    }
+
     async fn receive_input(&mut self) -> Result<Input, NodeError> {
         let mut digests = Vec::new();
         if !self.has_reply {
-            receive_reply::<()>(&mut self.stream).await?;
-            self.has_reply = true;
+            self.receive_reply().await?;
         }
         loop {
             let blocks = self.stream.receive_bytes().await?;

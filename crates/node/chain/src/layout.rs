@@ -221,6 +221,7 @@ mod tests {
             map_version: Default::default(),
             window_size: u32::MAX,
             mask_cipher: Some(coravel_protocol::node::MaskCipher::Aegis128X2),
+            reports_delays: Some(true),
         }));
         let size = tagged::encode_value(&request).len();
         assert!(
@@ -239,6 +240,7 @@ mod tests {
             map_version: Default::default(),
             window_size: 1 << 20,
             mask_cipher: Some(coravel_protocol::node::MaskCipher::Aegis128X2),
+            reports_delays: None,
         }));
         let mut bytes = tagged::encode_value(&request);
         let field_offset = bytes.len() - 2;

@@ -19,6 +19,7 @@ mod helper_permits;
 mod inbound;
 mod keystream;
 mod layout;
+mod load;
 mod map_waiter;
 mod mask;
 mod metrics;
@@ -29,8 +30,8 @@ mod rate_limiter;
 mod target;
 
 pub use batch::{
-    AttributedFault, BatchError, BatchEvent, ItemOutcome, MAX_BATCH_ITEM_COUNT, MAX_BATCH_SIZE,
-    ReceiveCallback, ReceivedRange, Source,
+    AdmissionCallback, AttributedFault, BatchError, BatchEvent, ItemOutcome, MAX_BATCH_ITEM_COUNT,
+    MAX_BATCH_SIZE, ReceiveCallback, ReceivedRange, Source,
 };
 pub use chain::Chain;
 pub use config::ChainConfig;

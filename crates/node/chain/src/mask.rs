@@ -1,16 +1,17 @@
 //! Pairwise masks (I6).
 //!
 //! Two parties share a mask if they have no direct link. Both add it, so it cancels, and it hides
-//! the links between them from the parties in between.
+//! the links between them from the parties in between. The same secrets authenticate the reports
+//! that helpers relay to the target.
 
 use crate::keystream::Keystream;
-use crate::plan::{CertifiedPlan, PARTY_COUNT, PlanError};
+use crate::plan::{CertifiedPlan, PARTY_COUNT, PlanError, TARGET_POSITION};
 use aegis::aegis128x2::Aegis128X2;
 use blake3::hazmat::{ContextKey, HasherExt, hash_derive_key_context};
 use coravel_pki::Credentials;
-use coravel_protocol::node::{MaskCipher, RepairPlan};
+use coravel_protocol::node::{DelayReport, MaskCipher, RepairPlan};
 use coravel_rpc::CertifiedNode;
-use coravel_types::{ClusterId, MaskPublicKey, SegmentDescriptor};
+use coravel_types::{ClusterId, MaskPublicKey, NodeId, SegmentDescriptor};
 use parking_lot::RwLock;
 use std::collections::HashMap;
 use std::sync::LazyLock;
@@ -57,6 +58,66 @@ impl MaskKeys {
                 keys.collect::<Result<_, _>>().map(Masks::Aegis128X2)
             }
         }
+    }
+
+    /// Returns the report of the helper at `position`, which `credentials` belong to.
+    pub fn sign_report(
+        &self,
+        credentials: &Credentials,
+        plan: &CertifiedPlan,
+        position: usize,
+        delay_ms: u32,
+    ) -> Result<DelayReport, PlanError> {
+        let tag =
+            self.compute_report_tag(credentials, plan, [position, TARGET_POSITION], delay_ms)?;
+        Ok(DelayReport {
+            delay_ms,
+            tag: tag.into(),
+        })
+    }
+
+    /// Returns those of the last helpers' `reports` that no later helper has forged, with their
+    /// authors. `credentials` belong to the target.
+    pub fn verify_reports(
+        &self,
+        credentials: &Credentials,
+        plan: &CertifiedPlan,
+        reports: &[DelayReport],
+    ) -> Vec<(NodeId, DelayReport)> {
+        let is_authentic = |&(position, report): &(usize, &DelayReport)| {
+            let tag = self.compute_report_tag(credentials, plan, [position; 2], report.delay_ms);
+            tag.is_ok_and(|tag| tag == report.tag)
+        };
+        let reports = (0..TARGET_POSITION).rev().zip(reports.iter().rev());
+        reports
+            .filter(is_authentic)
+            .map(|(position, report)| (plan.get_party(position).id, *report))
+            .collect()
+    }
+
+    /// Only the helper at `helper_position` and the target can compute it. `peer_position` is the
+    /// one of them that `credentials` do not belong to.
+    fn compute_report_tag(
+        &self,
+        credentials: &Credentials,
+        plan: &CertifiedPlan,
+        [helper_position, peer_position]: [usize; 2],
+        delay_ms: u32,
+    ) -> Result<blake3::Hash, PlanError> {
+        let parties: [_; PARTY_COUNT] = std::array::from_fn(|position| plan.get_party(position));
+        let cluster = credentials.get_trust_anchor().get_cluster_id();
+        let (pair, buffer) = ([helper_position, TARGET_POSITION], &mut [0; _]);
+        let mut hasher = blake3::Hasher::new_derive_key("coravel 1 repair delay report");
+        hasher.update(&self.compute_shared_secret(credentials, parties[peer_position])?);
+        hasher.update(&delay_ms.to_le_bytes());
+        hasher.update(encode_label(
+            cluster,
+            *plan.get_plan(),
+            &parties,
+            pair,
+            buffer,
+        ));
+        Ok(hasher.finalize())
     }
 
     fn compute_shared_secret(
@@ -168,7 +229,7 @@ mod tests {
     use super::*;
     use crate::fixtures::{build_map, build_segment, get_node};
     use coravel_pki::TestCluster;
-    use coravel_types::{Digest, Geometry, Identity, NodeId, OperatorId, SegmentId, Slot};
+    use coravel_types::{Digest, Geometry, Identity, OperatorId, SegmentId, Slot};
     use std::collections::HashSet;
 
     const CIPHERS: [MaskCipher; 2] = [MaskCipher::Aes128Ctr, MaskCipher::Aegis128X2];
@@ -193,7 +254,12 @@ mod tests {
             }
         }
 
-        fn derive_masks(&self, plan: RepairPlan, position: usize) -> Result<Masks, PlanError> {
+        /// Also returns the credentials of the party at `position`.
+        fn certify_plan(
+            &self,
+            plan: RepairPlan,
+            position: usize,
+        ) -> Result<(&Credentials, CertifiedPlan), PlanError> {
             let certified = CertifiedPlan::certify_plan(plan, &build_map(), |id| {
                 let index = id.operator.0 as usize;
                 Ok(CertifiedNode {
@@ -203,7 +269,11 @@ mod tests {
                 })
             });
             let credentials = &self.credentials[plan.parties[position].operator.0 as usize];
-            let certified = certified?.with_mask_cipher(self.cipher);
+            Ok((credentials, certified?.with_mask_cipher(self.cipher)))
+        }
+
+        fn derive_masks(&self, plan: RepairPlan, position: usize) -> Result<Masks, PlanError> {
+            let (credentials, certified) = self.certify_plan(plan, position)?;
             MaskKeys::default().derive_masks(credentials, &certified, position)
         }
 
@@ -227,6 +297,45 @@ mod tests {
             segment: build_segment(),
             parties: [0, 1, 2, 3, 5].map(get_node),
             nonce: [0; 32],
+        }
+    }
+
+    #[test]
+    fn target_accepts_only_the_reports_that_their_own_helpers_made_for_the_plan() {
+        let (parties, plan, keys) = (Parties::new(), build_plan(), MaskKeys::default());
+        let sign_report = |plan, own_position, position: usize| {
+            let (credentials, plan) = parties.certify_plan(plan, own_position).unwrap();
+            keys.sign_report(credentials, &plan, position, position as u32)
+                .unwrap()
+        };
+        let list_accepted = |reports: &[DelayReport]| {
+            let (credentials, certified) = parties.certify_plan(plan, TARGET_POSITION).unwrap();
+            let reports = keys.verify_reports(credentials, &certified, reports);
+            Vec::from_iter(reports.into_iter().map(|(node, report)| {
+                assert_eq!(node, plan.parties[report.delay_ms as usize]);
+                report.delay_ms
+            }))
+        };
+        let reports = [0, 1, 2, 3].map(|position| sign_report(plan, position, position));
+        assert_eq!(list_accepted(&reports), [3, 2, 1, 0]);
+        assert_eq!(list_accepted(&reports[2..]), [3, 2]);
+        let other_plan = RepairPlan {
+            nonce: [1; 32],
+            ..plan
+        };
+        for forged in [
+            DelayReport {
+                delay_ms: 0,
+                ..reports[1]
+            },
+            reports[0],
+            sign_report(plan, 2, 1),
+            sign_report(other_plan, 1, 1),
+        ] {
+            assert_eq!(
+                list_accepted(&[reports[0], forged, reports[2], reports[3]]),
+                [3, 2, 0]
+            );
         }
     }
 

@@ -1,11 +1,12 @@
 //! The sending end of one link.
 
-use coravel_protocol::node::{BatchNotice, NodeFailure, NodeReply};
+use coravel_protocol::node::{BatchNotice, DelayReport, NodeFailure, NodeReply};
 use coravel_runtime::Buffer;
 use coravel_transport::{Stream, TransportError};
 use coravel_types::ProjectionDigests;
 
-/// The reply is sent with the first output, so that it costs the caller no separate wakeup.
+/// A reply without reports is sent with the first output, so that it costs the caller no separate
+/// wakeup.
 pub(crate) struct OutboundLink {
     stream: Stream,
     has_replied: bool,
@@ -23,6 +24,10 @@ impl OutboundLink {
         self.has_replied
     }
 
+    pub async fn wait_for_credit(&self) -> Result<(), TransportError> {
+        self.stream.wait_for_credit().await
+    }
+
     /// `digests` belong to the items that start in `blocks`, and may be empty.
     pub async fn send_blocks(
         &mut self,
@@ -30,7 +35,7 @@ impl OutboundLink {
         digests: Vec<ProjectionDigests>,
     ) -> Result<(), TransportError> {
         if digests.is_empty() {
-            self.accept_batch().await?;
+            self.accept_batch(Vec::new()).await?;
         } else {
             self.send_notice(BatchNotice::Digests(digests)).await?;
         }
@@ -58,15 +63,16 @@ impl OutboundLink {
         self.stream.abort_stream(position as u32);
     }
 
-    async fn accept_batch(&mut self) -> Result<(), TransportError> {
+    /// Sends the reply, unless it has been sent.
+    pub async fn accept_batch(&mut self, reports: Vec<DelayReport>) -> Result<(), TransportError> {
         if !std::mem::replace(&mut self.has_replied, true) {
-            self.stream.send_message(&NodeReply::Ok(())).await?;
+            self.stream.send_message(&NodeReply::Ok(reports)).await?;
         }
         Ok(())
     }
 
     async fn send_notice(&mut self, notice: BatchNotice) -> Result<(), TransportError> {
-        self.accept_batch().await?;
+        self.accept_batch(Vec::new()).await?;
         self.stream.send_bytes(&[]).await?;
         self.stream.send_message(&notice).await
     }

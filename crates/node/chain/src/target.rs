@@ -1,26 +1,31 @@
 //! One attempt by the target: receive, unmask, verify, and only then commit (I8).
 
 use crate::batch::{
-    AttributedFault, BatchError, BatchEvent, ItemOutcome, ReceiveCallback, ReceivedRange, Source,
+    AdmissionCallback, AttributedFault, BatchError, BatchEvent, ItemOutcome, ReceiveCallback,
+    ReceivedRange, Source,
 };
 use crate::chain::ChainContext;
 use crate::inbound::{DataMessage, InboundLink, Input, LinkOptions, Sender};
 use crate::layout::Fragment;
 use crate::mask::Masks;
 use crate::plan::{CertifiedPlan, PlanError, TARGET_POSITION, check_items};
-use coravel_protocol::node::{BatchRequest, HelperFault, MaskCipher, RepairMethod, RepairPlan};
+use coravel_protocol::node::{
+    BatchRequest, DelayReport, HelperFault, MaskCipher, RepairMethod, RepairPlan,
+};
 use coravel_runtime::{Buffer, CpuClass};
 use coravel_store::{RecordBuffer, StoreError, VerifiedRecord};
 use coravel_types::{
     BatchItem, FeatureLevel, GroupId, NodeId, ProjectionDigests, SegmentDescriptor, Slot, WorkClass,
 };
 use std::sync::Arc;
+use std::time::Duration;
 use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) struct Attempt {
     pub context: Arc<ChainContext>,
     pub source: Source,
     pub class: WorkClass,
+    pub on_admission: Option<AdmissionCallback>,
     pub on_receive: ReceiveCallback,
 }
 
@@ -116,6 +121,7 @@ impl Attempt {
             map_version: map.version,
             window_size: self.context.config.window_size,
             mask_cipher,
+            reports_delays: self.on_admission.is_some().then_some(true),
         };
         Ok((request, plan))
     }
@@ -139,6 +145,19 @@ impl Attempt {
         let mut link = InboundLink::open_link(context, sender, &request, options)
             .await
             .map_err(BatchError::Source)?;
+        if let Some(on_admission) = self.on_admission.take() {
+            let reports = link.receive_reports().await.map_err(BatchError::Source)?;
+            let reports = match plan {
+                Some(plan) => context.verify_reports(plan, &reports),
+                None => Vec::from_iter(self.source.list_nodes().iter().copied().zip(reports)),
+            };
+            let to_delay = |report: DelayReport| Duration::from_millis(report.delay_ms.into());
+            on_admission(Vec::from_iter(
+                reports
+                    .into_iter()
+                    .map(|(node, report)| (node, to_delay(report))),
+            ));
+        }
         // `None` within an item that has failed.
         let mut current = None;
         while !link.is_complete() {
@@ -156,6 +175,11 @@ impl Attempt {
                     continue;
                 }
             };
+            tokio::select! {
+                biased;
+                () = (self.on_receive)(blocks.len() as u64) => {}
+                fault = link.wait_until_failed() => return Err(BatchError::Source(fault)),
+            }
             let mut digests = digests.into_iter();
             for fragment in &fragments {
                 let (index, item) = (fragment.item_index, &request.items[fragment.item_index]);
@@ -177,13 +201,6 @@ impl Attempt {
                 if let Some(incoming) = current.take_if(|_| fragment.ends_item) {
                     incoming.finish_item(index, results)?;
                 }
-            }
-            let size = blocks.len() as u64;
-            drop(blocks);
-            tokio::select! {
-                biased;
-                () = (self.on_receive)(size) => {}
-                fault = link.wait_until_failed() => return Err(BatchError::Source(fault)),
             }
         }
         Ok(())

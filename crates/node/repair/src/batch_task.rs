@@ -5,11 +5,13 @@ use crate::scheduler::{AttemptFailure, BatchId, BatchPlan, RepairEvent, RepairMe
 use crate::stripe_io::ChainIo;
 use crate::stripe_repair::restore_by_stripes;
 use crate::stripe_search::restore_by_search;
-use coravel_chain::{BatchError, BatchEvent, GaugeGuard, ItemOutcome, ReceiveCallback, Source};
+use coravel_chain::{
+    AdmissionCallback, BatchError, BatchEvent, GaugeGuard, ItemOutcome, ReceiveCallback, Source,
+};
 use coravel_protocol::node::HelperFault;
 use coravel_protocol::query::LiveSegment;
 use coravel_types::{BatchItem, SegmentId};
-use futures::{FutureExt, StreamExt};
+use futures::StreamExt;
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -23,6 +25,7 @@ pub(crate) struct BatchControl {
     received_bytes: AtomicU64,
     is_throttled: AtomicBool,
     rate_limit_lifted: CancellationToken,
+    buffer_granted: CancellationToken,
 }
 
 impl BatchControl {
@@ -37,6 +40,10 @@ impl BatchControl {
 
     pub fn disable_rate_limit(&self) {
         self.rate_limit_lifted.cancel();
+    }
+
+    pub fn grant_buffer(&self) {
+        self.buffer_granted.cancel();
     }
 }
 
@@ -138,14 +145,23 @@ impl BatchTask {
             class: *class,
             build_callback: &|| self.build_callback(),
         };
+        if !matches!(method, RepairMethod::WholeProjections(_)) {
+            // Stripes may come from the target's own disk.
+            self.wait_for_buffer().await;
+        }
         match method {
             RepairMethod::WholeProjections(source) => {
                 let items = missing
                     .iter()
                     .map(|segment| BatchItem::from_segment(segment.descriptor));
                 let chain = &self.context.chain;
-                let mut events =
-                    pin!(chain.run_batch(*source, items.collect(), *class, self.build_callback()));
+                let mut events = pin!(chain.run_batch(
+                    *source,
+                    items.collect(),
+                    *class,
+                    Some(self.build_admission_callback()),
+                    self.build_callback()
+                ));
                 while let Some(event) = events.next().await {
                     match event {
                         BatchEvent::ItemFinished { index, outcome } => {
@@ -229,25 +245,42 @@ impl BatchTask {
         });
     }
 
+    fn build_admission_callback(&self) -> AdmissionCallback {
+        let (context, batch) = (self.context.clone(), self.plan.id);
+        Box::new(move |delays| context.send_event(RepairEvent::BatchAdmitted { batch, delays }))
+    }
+
     fn build_callback(self: &Arc<Self>) -> ReceiveCallback {
         let task = self.clone();
         Box::new(move |size| {
             task.record_received_bytes(size);
-            if !task.plan.is_rate_limited {
-                return std::future::ready(()).boxed();
-            }
             let task = task.clone();
             Box::pin(async move {
-                if let Some(limiter) = &task.context.rate_limiter {
-                    let lifted = &task.control.rate_limit_lifted;
-                    task.control.is_throttled.store(true, Ordering::Relaxed);
-                    lifted
-                        .run_until_cancelled(limiter.acquire_bytes(size))
-                        .await;
-                    task.control.is_throttled.store(false, Ordering::Relaxed);
-                }
+                task.wait_for_rate_limit(size).await;
+                task.wait_for_buffer().await;
             })
         })
+    }
+
+    async fn wait_for_rate_limit(&self, size: u64) {
+        if self.plan.is_rate_limited
+            && let Some(limiter) = &self.context.rate_limiter
+        {
+            let lifted = &self.control.rate_limit_lifted;
+            self.control.is_throttled.store(true, Ordering::Relaxed);
+            lifted
+                .run_until_cancelled(limiter.acquire_bytes(size))
+                .await;
+            self.control.is_throttled.store(false, Ordering::Relaxed);
+        }
+    }
+
+    async fn wait_for_buffer(&self) {
+        if !self.control.buffer_granted.is_cancelled() {
+            self.context
+                .send_event(RepairEvent::BufferRequested(self.plan.id));
+            self.control.buffer_granted.cancelled().await;
+        }
     }
 
     fn record_received_bytes(&self, size: u64) {

@@ -11,7 +11,7 @@ use std::time::Duration;
 pub struct RepairConfig {
     /// Batches that this node runs at once as the target.
     pub max_in_flight: NonZeroU32,
-    /// Limit on the projection bytes in those batches, which stay in memory until their commit.
+    /// Limit on the projection bytes that those batches hold, from their first message to their commit.
     pub max_buffer_bytes: u64,
     /// Shared equally by `max_in_flight` batches as the receive window of their links.
     pub max_in_flight_bytes: u64,

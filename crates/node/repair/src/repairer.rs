@@ -321,6 +321,11 @@ impl<Host: RepairHost> Driver<Host> {
                 tracing::debug!(batch = batch.0, retried_count, "aborted a batch");
                 context.metrics.count_attempts("slow", retried_count);
             }
+            RepairAction::GrantBuffer(batch) => {
+                if let Some((control, _)) = self.batches.get(&batch) {
+                    control.grant_buffer();
+                }
+            }
             RepairAction::LiftRateLimit(batch) => {
                 if let Some((control, _)) = self.batches.get(&batch) {
                     control.disable_rate_limit();

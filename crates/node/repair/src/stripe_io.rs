@@ -99,7 +99,7 @@ impl StripeIo for ChainIo<'_> {
         };
         let RepairContext { chain, config, .. } = self.context;
         let (started_at, callback) = (Instant::now(), (self.build_callback)());
-        let mut events = pin!(chain.run_batch(source, items.collect(), self.class, callback));
+        let mut events = pin!(chain.run_batch(source, items.collect(), self.class, None, callback));
         while let Some(event) = events.next().await {
             match event {
                 BatchEvent::ItemFinished {

@@ -90,6 +90,7 @@ impl Scenario {
             map_version: self.fixture.fetch_map_version().await?,
             window_size,
             mask_cipher: Some(MaskCipher::Aegis128X2),
+            reports_delays: None,
         })))
     }
 

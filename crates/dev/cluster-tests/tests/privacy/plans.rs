@@ -49,6 +49,7 @@ impl Scenario {
             map_version: self.fixture.fetch_map_version().await?,
             window_size: 1 << 20,
             mask_cipher: None,
+            reports_delays: None,
         })))
     }
 

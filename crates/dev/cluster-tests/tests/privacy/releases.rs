@@ -41,6 +41,7 @@ async fn previous_release_works_at_each_position_of_a_chain() -> Result<()> {
             map_version: fixture.fetch_map_version().await?,
             window_size: 1 << 16,
             mask_cipher: None,
+            reports_delays: None,
         }));
         let header = segment.to_header(Slot::ALL[5]);
         fixture

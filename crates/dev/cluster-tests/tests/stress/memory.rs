@@ -5,7 +5,7 @@ use coravel_cluster_tests::TestCluster;
 use coravel_devcluster::Role;
 
 /// Over all five parties.
-pub const MAX_KIBIBYTES_PER_REPAIR: f64 = 1024.0;
+const MAX_KIBIBYTES_PER_REPAIR: f64 = 1024.0;
 /// Includes what an idle node takes.
 const MAX_NODE_BYTES: u64 = 256 << 20;
 
@@ -38,13 +38,7 @@ impl NodeMemory {
         Ok(())
     }
 
-    /// Returns the resident KiB per repair.
-    pub fn check_size_per_repair(
-        self,
-        idle_bytes: u64,
-        repair_count: usize,
-        max_kibibytes: f64,
-    ) -> Result<f64> {
+    pub fn check_size_per_repair(self, idle_bytes: u64, repair_count: usize) -> Result<()> {
         let [resident, sockets] = [
             self.resident_bytes.saturating_sub(idle_bytes),
             self.socket_bytes,
@@ -55,10 +49,10 @@ impl NodeMemory {
         );
         // `sockets` also counts other tests that run at the same time.
         ensure!(
-            resident < max_kibibytes,
-            "a repair takes {resident:.0} KiB, expected less than {max_kibibytes}"
+            resident < MAX_KIBIBYTES_PER_REPAIR,
+            "a repair takes {resident:.0} KiB, expected less than {MAX_KIBIBYTES_PER_REPAIR}"
         );
-        Ok(resident)
+        Ok(())
     }
 }
 

@@ -1,7 +1,7 @@
 //! Many repairs are in flight while their helpers are paused, their callers leave or their
 //! segments are deleted.
 
-use crate::memory::{MAX_KIBIBYTES_PER_REPAIR, measure_node_memory};
+use crate::memory::measure_node_memory;
 use crate::support::*;
 use anyhow::{Context, Result, ensure};
 use coravel_cluster_tests::{STRIPE_SIZE, TestCluster, TestOptions, retry_until_ok};
@@ -19,9 +19,11 @@ struct Scale {
     stripe_size: usize,
     nodes_per_operator: u16,
     min_pause_duration: Duration,
-    /// Whether each target's share fits in the default `max_buffer_bytes`. Otherwise that setting is
-    /// raised, and only the memory per repair has a limit.
-    has_default_buffers: bool,
+    /// Whether the memory per repair has a limit. A backlog that fills each node's budgets with
+    /// few repairs exceeds it.
+    has_repair_limit: bool,
+    /// Whether the memory per node has a limit. Each running repair adds a message to its budgets.
+    has_node_limit: bool,
 }
 
 impl Scale {
@@ -39,7 +41,8 @@ async fn hundreds_of_repairs_survive_paused_helpers() -> Result<()> {
         stripe_size: STRIPE_SIZE,
         nodes_per_operator: 2,
         min_pause_duration: Duration::ZERO,
-        has_default_buffers: true,
+        has_repair_limit: true,
+        has_node_limit: true,
     })
     .await
 }
@@ -53,7 +56,8 @@ async fn twenty_thousand_repairs_survive_paused_helpers() -> Result<()> {
         stripe_size: STRIPE_SIZE,
         nodes_per_operator: 24,
         min_pause_duration: Duration::from_secs(30),
-        has_default_buffers: true,
+        has_repair_limit: true,
+        has_node_limit: true,
     })
     .await
 }
@@ -67,31 +71,42 @@ async fn five_thousand_repairs_per_target_survive_paused_helpers() -> Result<()>
         stripe_size: STRIPE_SIZE,
         nodes_per_operator: 4,
         min_pause_duration: Duration::from_secs(30),
-        has_default_buffers: false,
+        has_repair_limit: true,
+        has_node_limit: false,
     })
     .await
 }
 
-/// Shows the memory of a repair whose blocks have the default size. Only its last assertion is
-/// expected to fail: a target holds the whole projection, which alone reaches the limit per repair.
+/// Each target's projections are four times its `max_buffer_bytes`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[ignore = "expected to fail; long form: 7 GB of projections"]
-#[should_panic(expected = "known issue")]
-async fn repairs_of_default_stripes_survive_paused_helpers() {
-    const MAX_KNOWN_KIBIBYTES: f64 = 4608.0;
-    let scale = Scale {
+#[ignore = "long form: 7 GB of projections"]
+async fn repairs_of_default_stripes_survive_paused_helpers() -> Result<()> {
+    run_scenarios(Scale {
         repair_count: 1000,
         object_size: 4 << 20,
         stripe_size: 256 << 10,
         nodes_per_operator: 2,
         min_pause_duration: Duration::ZERO,
-        has_default_buffers: false,
-    };
-    let kibibytes = measure_scenarios(scale, MAX_KNOWN_KIBIBYTES).await.unwrap();
-    assert!(
-        kibibytes < MAX_KIBIBYTES_PER_REPAIR,
-        "known issue: a repair takes {kibibytes:.0} KiB"
-    );
+        has_repair_limit: true,
+        has_node_limit: true,
+    })
+    .await
+}
+
+/// Each target and each helper has its share of 20,000 full segments on 166 nodes per operator.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "long form: 7 GB of projections"]
+async fn repairs_of_full_segments_survive_paused_helpers() -> Result<()> {
+    run_scenarios(Scale {
+        repair_count: 2 * 20_000_usize.div_ceil(166),
+        object_size: DEFAULT_SEGMENT_SIZE,
+        stripe_size: 256 << 10,
+        nodes_per_operator: 2,
+        min_pause_duration: Duration::from_secs(30),
+        has_repair_limit: false,
+        has_node_limit: true,
+    })
+    .await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -115,7 +130,8 @@ async fn run_backlog_scenario(repair_count: usize, object_size: usize) -> Result
         stripe_size: 256 << 10,
         nodes_per_operator: 2,
         min_pause_duration: Duration::from_secs(30),
-        has_default_buffers: true,
+        has_repair_limit: false,
+        has_node_limit: true,
     };
     let options = TestOptions::default().with_settings(&[&format!(
         "gateway.client.segment_size={DEFAULT_SEGMENT_SIZE}"
@@ -177,14 +193,6 @@ async fn run_backlog_scenario(repair_count: usize, object_size: usize) -> Result
 }
 
 async fn run_scenarios(scale: Scale) -> Result<()> {
-    measure_scenarios(scale, MAX_KIBIBYTES_PER_REPAIR)
-        .await
-        .map(drop)
-}
-
-/// Returns the peak KiB per repair, which must be below `max_kibibytes`.
-async fn measure_scenarios(scale: Scale, max_kibibytes: f64) -> Result<f64> {
-    let mut peak_kibibytes = 0.0;
     let options = build_holding_options(scale.get_object_count(), scale.object_size);
     let mut rebuild = HeldRebuild::start(scale, options).await?;
     let whole_operator = rebuild.cluster.list_node_names("op1")?;
@@ -194,9 +202,8 @@ async fn measure_scenarios(scale: Scale, max_kibibytes: f64) -> Result<f64> {
         &two_operators,
         &whole_operator,
     ] {
-        let result = rebuild.pause_helpers(paused, max_kibibytes).await;
-        let kibibytes = result.with_context(|| format!("with {paused:?} paused"))?;
-        peak_kibibytes = kibibytes.max(peak_kibibytes);
+        let result = rebuild.pause_helpers(paused).await;
+        result.with_context(|| format!("with {paused:?} paused"))?;
         if paused == whole_operator {
             rebuild.cluster.wait_until_repaired().await?;
             let keys: Vec<_> = (0..scale.get_object_count()).map(format_key).collect();
@@ -207,8 +214,7 @@ async fn measure_scenarios(scale: Scale, max_kibibytes: f64) -> Result<f64> {
     rebuild.stop_helpers(&whole_operator).await?;
     rebuild.pause_targets().await?;
     rebuild.delete_objects().await?;
-    rebuild.cluster.finish()?;
-    Ok(peak_kibibytes)
+    rebuild.cluster.finish()
 }
 
 /// The sums of the targets' counters.
@@ -233,15 +239,12 @@ struct HeldRebuild {
 
 impl HeldRebuild {
     async fn start(scale: Scale, options: TestOptions) -> Result<Self> {
-        let mut options = options
+        let options = options
             .with_nodes_per_operator(scale.nodes_per_operator)
             .with_settings(&[&format!(
                 "gateway.client.stripe_data_size={}",
                 scale.stripe_size
             )]);
-        if !scale.has_default_buffers {
-            options = options.with_settings(&["node.repair.max_buffer_bytes=4000000000"]);
-        }
         let mut cluster = TestCluster::start(&options).await?;
         let idle_bytes = measure_node_memory(&cluster)?.resident_bytes;
         preload_objects(&cluster, scale.get_object_count(), scale.object_size).await?;
@@ -329,8 +332,7 @@ impl HeldRebuild {
 
     /// A segment with four live helpers is exempt from the ceiling, so it must be restored during
     /// the pause. One with three must release its chain, and start again after the pause.
-    /// Returns the peak KiB per repair.
-    async fn pause_helpers(&self, paused: &[String], max_kibibytes: f64) -> Result<f64> {
+    async fn pause_helpers(&self, paused: &[String]) -> Result<()> {
         let held = self.wait_until_held().await?;
         let (urgent_count, blocked_count) = self.count_affected_segments(paused)?;
         eprintln!(
@@ -378,19 +380,16 @@ impl HeldRebuild {
             self.scale.get_object_count() - blocked_count,
         );
         print_late_rate(&samples);
-        let kibibytes = peak_memory.check_size_per_repair(
-            self.idle_bytes,
-            held.receiving_count,
-            max_kibibytes,
-        )?;
-        if self.scale.has_default_buffers {
+        if self.scale.has_repair_limit {
+            peak_memory.check_size_per_repair(self.idle_bytes, held.receiving_count)?;
+        }
+        if self.scale.has_node_limit {
             peak_memory.check_size_per_node()?;
         }
 
         sleep_until(paused_at + self.scale.min_pause_duration).await;
         self.cluster.resume_processes(paused)?;
-        self.wait_for_resumption(blocked_count).await?;
-        Ok(kibibytes)
+        self.wait_for_resumption(blocked_count).await
     }
 
     /// Prints the time that `pause_helpers` is to be compared with.

@@ -1,6 +1,7 @@
 //! The batches in flight, and the capacity that they use.
 
 use super::BatchId;
+use super::buffers::BufferTable;
 use coravel_chain::Source;
 use coravel_types::{GroupId, SLOT_COUNT, SegmentId, Slot, WorkClass};
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +13,7 @@ use tokio::time::Instant;
 pub(super) enum BatchPool {
     /// `MAX_URGENT_BATCH_COUNT` batches of urgent segments.
     Urgent,
-    /// `max_in_flight` batches within `max_buffer_bytes`.
+    /// `max_in_flight` batches, which share `max_buffer_bytes`.
     Regular,
 }
 
@@ -37,6 +38,10 @@ pub(super) struct RepairBatch {
     /// False if a rate limit has applied, or the batch has no single source.
     pub measures_speed: bool,
     pub started_at: Instant,
+    /// Until then the lack of a first byte is the reported queue of a helper.
+    pub queued_until: Instant,
+    /// The time in that queue and in the wait for a buffer, which shows no helper's speed.
+    pub queued_duration: Duration,
     /// The time and the received bytes of the last speed sample.
     pub last_sample: (Instant, u64),
     pub last_progress_at: Instant,
@@ -54,9 +59,11 @@ pub(super) struct PoolUsage {
 
 #[derive(Default)]
 pub(super) struct BatchTable {
+    pub buffers: BufferTable,
     batches: BTreeMap<BatchId, RepairBatch>,
     last_id: BatchId,
     usages: [PoolUsage; 2],
+    priority_count: usize,
     omission_counts: [u32; SLOT_COUNT],
     /// No count is 0.
     group_counts: BTreeMap<GroupId, u32>,
@@ -68,6 +75,7 @@ impl BatchTable {
         usage.batch_count += 1;
         usage.reserved_count += usize::from(batch.is_reserved);
         usage.size += batch.size;
+        self.priority_count += usize::from(batch.class == WorkClass::PriorityRepair);
         if let Some(slot) = batch.omitted_slot {
             self.omission_counts[slot.to_index()] += 1;
         }
@@ -79,10 +87,12 @@ impl BatchTable {
 
     pub fn remove_batch(&mut self, id: BatchId) -> Option<RepairBatch> {
         let batch = self.batches.remove(&id)?;
+        self.buffers.remove_batch(id);
         let usage = &mut self.usages[batch.pool as usize];
         usage.batch_count -= 1;
         usage.reserved_count -= usize::from(batch.is_reserved);
         usage.size -= batch.size;
+        self.priority_count -= usize::from(batch.class == WorkClass::PriorityRepair);
         if let Some(slot) = batch.omitted_slot {
             self.omission_counts[slot.to_index()] -= 1;
         }
@@ -124,10 +134,7 @@ impl BatchTable {
     }
 
     pub fn count_priority_batches(&self) -> usize {
-        let batches = self.batches.values();
-        batches
-            .filter(|batch| batch.class == WorkClass::PriorityRepair)
-            .count()
+        self.priority_count
     }
 
     pub fn get_usage(&self, pool: BatchPool) -> PoolUsage {

@@ -3,7 +3,7 @@
 use super::batches::BatchPool;
 use super::formation::MAX_URGENT_BATCH_COUNT;
 use super::queue::{Demotion, ReadyQueue, SegmentState};
-use super::selection::MAX_SPEED_GUIDED_ATTEMPT_COUNT;
+use super::selection::{GroupSources, MAX_SPEED_GUIDED_ATTEMPT_COUNT, SourceChoice};
 use super::{AttemptFailure, BatchId, RepairAction, RepairOutcome, Scheduler};
 use coravel_chain::{AttributedFault, Source};
 use coravel_peers::TransferSample;
@@ -36,9 +36,38 @@ const EMPTY_SAMPLE: TransferSample = TransferSample {
 };
 /// A younger batch may still be opening its connections.
 const MIN_RESTART_AGE: Duration = Duration::from_millis(450);
+/// A longer reported delay does not keep a batch from counting as slow or stalled.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(4);
 const STARVATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Scheduler {
+    /// Restarts the batch without a node that reports a far longer delay than a replacement. Its
+    /// other helpers have then read little.
+    pub(super) fn record_admission(
+        &mut self,
+        id: BatchId,
+        delays: &[(NodeId, Duration)],
+        now: Instant,
+    ) {
+        let ends = delays.iter().map(|&(node, delay)| (node, now + delay));
+        self.delayed_nodes.extend(ends);
+        let longest = delays.iter().max_by_key(|(_, delay)| *delay);
+        let Some((batch, &(node, delay))) = self.batches.get_batch_mut(id).zip(longest) else {
+            return;
+        };
+        batch.queued_until = now + delay.min(MAX_QUEUE_DELAY);
+        let mut rng = SmallRng::from_rng(&mut self.rng);
+        let is_replaceable =
+            self.select_replacement(id, &mut rng, now)
+                .is_some_and(|(sources, choice)| {
+                    let others = choice.source.list_nodes().iter().copied();
+                    sources.is_much_later(node, others, self.build_preferences(now))
+                });
+        if is_replaceable {
+            self.restart_batch(id, true, now);
+        }
+    }
+
     pub(super) fn record_progress(
         &mut self,
         id: BatchId,
@@ -46,6 +75,7 @@ impl Scheduler {
         is_throttled: bool,
         now: Instant,
     ) {
+        let awaits_buffer = self.batches.buffers.is_waiting(id);
         let Some(batch) = self.batches.get_batch_mut(id) else {
             return;
         };
@@ -60,7 +90,11 @@ impl Scheduler {
         // The rate limit applies from the first block on, and the commit follows the last one.
         let waits_for_target =
             received_bytes >= batch.size || (batch.is_rate_limited && received_bytes > 0);
-        if sample.size > 0 || waits_for_target {
+        let is_queued = awaits_buffer || (received_bytes == 0 && now < batch.queued_until);
+        if is_queued {
+            batch.queued_duration += sample.duration;
+        }
+        if sample.size > 0 || waits_for_target || is_queued {
             batch.last_progress_at = now;
         }
         let idle_duration = now - batch.last_progress_at;
@@ -71,10 +105,16 @@ impl Scheduler {
                 self.rate_lag.record_stall();
             }
         }
-        if idle_duration >= STARVATION_TIMEOUT {
+        if batch.class == WorkClass::PriorityRepair && sample.size > 0 {
+            self.rate_lag.record_priority_progress(now);
+        }
+        // Such a batch shows only its class, and nothing about its helpers or its group.
+        let is_starved = batch.class == WorkClass::Repair && self.rate_lag.is_starving(now);
+        if idle_duration >= STARVATION_TIMEOUT && !is_starved {
             self.is_urgency_stale |= self.stalled_groups.insert(batch.group);
         }
-        let source = batch.source.filter(|_| batch.measures_speed);
+        let is_transfer = !is_queued && !is_starved && sampled_bytes < batch.size;
+        let source = batch.source.filter(|_| batch.measures_speed && is_transfer);
         for &node in source.iter().flat_map(Source::list_nodes) {
             let sum = self.new_samples.entry(node).or_insert(EMPTY_SAMPLE);
             sum.size += sample.size;
@@ -114,9 +154,13 @@ impl Scheduler {
         if needs_priority {
             self.rate_lag.record_start(now);
         }
-        if (is_attempt || needs_priority || self.needs_preemption(id, now))
-            && let Some(batch) = self.batches.remove_batch(id)
-        {
+        if is_attempt || needs_priority || self.needs_preemption(id, now) {
+            self.restart_batch(id, is_attempt, now);
+        }
+    }
+
+    fn restart_batch(&mut self, id: BatchId, is_attempt: bool, now: Instant) {
+        if let Some(batch) = self.batches.remove_batch(id) {
             self.rate_lag.record_discarded_bytes(batch.last_sample.1);
             let segments = batch.segments;
             let retried_count = segments.len();
@@ -154,6 +198,25 @@ impl Scheduler {
         })
     }
 
+    /// Returns the source that a restart would use, if that omits a slow node of the batch.
+    fn select_replacement(
+        &self,
+        id: BatchId,
+        rng: &mut SmallRng,
+        now: Instant,
+    ) -> Option<(GroupSources<'_>, SourceChoice)> {
+        let batch = self.batches.get_batch(id)?;
+        let first = self.queue.get_segment(*batch.segments.first()?)?;
+        let (segment, history) = (&first.segment, &first.history);
+        if history.attempt_count + 1 >= MAX_SPEED_GUIDED_ATTEMPT_COUNT {
+            return None;
+        }
+        let sources = self.list_group_sources(batch.group, now);
+        let choice = sources.select_source(segment, history, self.build_preferences(now), rng)?;
+        let has_slow_node = batch.source?.list_nodes().contains(&choice.slow_node?);
+        has_slow_node.then_some((sources, choice))
+    }
+
     /// Returns a slow node of the batch, if a restart without it would end much sooner.
     fn find_node_to_replace(
         &self,
@@ -161,32 +224,24 @@ impl Scheduler {
         rng: &mut SmallRng,
         now: Instant,
     ) -> Option<NodeId> {
-        let batch = self
-            .batches
-            .get_batch(id)
-            .filter(|batch| batch.measures_speed)?;
-        let (source, elapsed) = (batch.source?, now - batch.started_at);
-        let first = self.queue.get_segment(*batch.segments.first()?)?;
-        let (segment, history) = (&first.segment, &first.history);
-        if elapsed < MIN_RESTART_AGE || history.attempt_count + 1 >= MAX_SPEED_GUIDED_ATTEMPT_COUNT
+        let batch = self.batches.get_batch(id)?;
+        let elapsed = (now - batch.started_at).saturating_sub(batch.queued_duration);
+        if !batch.measures_speed || elapsed < MIN_RESTART_AGE || self.batches.buffers.is_waiting(id)
         {
             return None;
         }
-        let sources = self.list_group_sources(segment.descriptor.id.group, now);
-        let choice = sources.select_source(segment, history, self.build_preferences(now), rng)?;
-        let slow_node = choice
-            .slow_node
-            .filter(|node| source.list_nodes().contains(node))?;
+        let (sources, choice) = self.select_replacement(id, rng, now)?;
         let received_bytes = batch.last_sample.1;
-        let mut speed = received_bytes as f64 / elapsed.as_secs_f64();
-        // A hard disk serves one batch after another, so a batch waits and then arrives at once.
-        // Its own speed so far shows nothing, and a restart discards the other helpers' reads.
-        if self.is_disk_slow {
-            speed = speed.max(sources.estimate_speed(source).unwrap_or(0.0));
-        }
+        let speed = received_bytes as f64 / elapsed.as_secs_f64();
         let remaining_seconds = batch.size.saturating_sub(received_bytes) as f64 / speed;
-        let restart_seconds = batch.size as f64 / sources.estimate_speed(choice.source)?;
-        (remaining_seconds > RESTART_GAIN * restart_seconds).then_some(slow_node)
+        let nodes = choice.source.list_nodes().iter().copied();
+        let restart_seconds = sources
+            .find_longest_delay(nodes, self.build_preferences(now))
+            .as_secs_f64()
+            + batch.size as f64 / sources.estimate_replacement_speed(choice.source)?;
+        choice
+            .slow_node
+            .filter(|_| remaining_seconds > RESTART_GAIN * restart_seconds)
     }
 
     /// Returns `Some(true)` if the batch is urgent and starved, and a restart would use the urgent pool.

@@ -39,6 +39,13 @@ pub enum RepairEvent {
         group: GroupId,
         node: NodeId,
     },
+    /// The source has admitted the batch. Each of `delays` is its own node's report.
+    BatchAdmitted {
+        batch: BatchId,
+        delays: Vec<(NodeId, Duration)>,
+    },
+    /// The batch has its first message, and waits for `GrantBuffer`.
+    BufferRequested(BatchId),
     /// Expected for each running batch every `PROGRESS_INTERVAL`, and before a successful end.
     BatchProgressed {
         batch: BatchId,
@@ -78,6 +85,8 @@ pub enum RepairAction {
         batch: BatchId,
         retried_count: usize,
     },
+    /// Lets the batch hold its projections in memory until it ends.
+    GrantBuffer(BatchId),
     /// Exempts a running batch from `max_bytes_per_second`.
     LiftRateLimit(BatchId),
     /// Asks for probes until `NodeAnswered`, and for a `ProbeFailed` after each that fails.

@@ -39,7 +39,7 @@ impl Scheduler {
         };
         let is_retry = queue.demotion == Some(Demotion::SegmentFailed);
         let may_use_urgent_pool = is_urgent && (is_reserved || !is_retry);
-        let Some((pool, max_size)) = self.find_capacity(first.size, may_use_urgent_pool) else {
+        let Some((pool, max_size)) = self.find_capacity(may_use_urgent_pool) else {
             return;
         };
         let first_id = first.segment.descriptor.id;
@@ -59,7 +59,7 @@ impl Scheduler {
         };
         // Copies leave capacity for one chain, which shows whether the previous owner is slow.
         let is_copy = matches!(source, Some(Source::PreviousOwner(_)));
-        if is_copy && pool == BatchPool::Regular && !self.has_capacity(2, max_size.max(size)) {
+        if is_copy && pool == BatchPool::Regular && !self.has_capacity_for_two(max_size.max(size)) {
             return;
         }
         if source.is_none() {
@@ -90,6 +90,8 @@ impl Scheduler {
             is_throttled: false,
             measures_speed: source.is_some() && !is_rate_limited,
             started_at: now,
+            queued_until: now,
+            queued_duration: Duration::ZERO,
             last_sample: (now, 0),
             last_progress_at: now,
             max_idle_duration: Duration::ZERO,
@@ -174,12 +176,8 @@ impl Scheduler {
             && self.config.max_in_flight.get() > 2
     }
 
-    /// Returns the pool and the size limit of a batch whose first projection has `first_size`.
-    fn find_capacity(
-        &self,
-        first_size: u64,
-        may_use_urgent_pool: bool,
-    ) -> Option<(BatchPool, u64)> {
+    /// Returns the pool and the size limit of the next batch.
+    fn find_capacity(&self, may_use_urgent_pool: bool) -> Option<(BatchPool, u64)> {
         let divisor = 2 * u64::from(self.config.max_in_flight.get());
         // Batches shrink with the remaining work, so that all of them end at about the same time.
         let mut max_size = MAX_SCHEDULED_SIZE.min(self.queue.get_active_bytes() / divisor);
@@ -195,17 +193,18 @@ impl Scheduler {
                 .max(max_size);
         }
         let max_size = max_size.min(self.config.max_buffer_bytes);
-        // A batch waits for its full size. Filling each remainder would fragment the budget.
-        self.has_capacity(1, max_size.max(first_size))
+        let batch_count = self.batches.get_usage(BatchPool::Regular).batch_count;
+        (batch_count < self.config.max_in_flight.get() as usize)
             .then_some((BatchPool::Regular, max_size))
     }
 
-    /// Returns whether `count` more batches of `size` bytes fit. The first always does.
-    fn has_capacity(&self, count: usize, size: u64) -> bool {
+    /// Returns whether two more batches of `size` bytes would get their buffers at once. The first
+    /// batch always starts.
+    fn has_capacity_for_two(&self, size: u64) -> bool {
         let usage = self.batches.get_usage(BatchPool::Regular);
         usage.batch_count == 0
-            || (usage.batch_count + count <= self.config.max_in_flight.get() as usize
-                && usage.size + count as u64 * size <= self.config.max_buffer_bytes)
+            || (usage.batch_count + 2 <= self.config.max_in_flight.get() as usize
+                && usage.size + 2 * size <= self.config.max_buffer_bytes)
     }
 
     /// Returns `None` if the group's first ready segment has no source.

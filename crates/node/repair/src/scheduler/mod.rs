@@ -6,6 +6,7 @@
 //! `required_rate` demands.
 
 mod batches;
+mod buffers;
 mod completion;
 mod events;
 mod formation;
@@ -56,6 +57,7 @@ pub struct Scheduler {
     unprobed_nodes: BTreeSet<NodeId>,
     slow_nodes: BTreeMap<NodeId, Instant>,
     busy_nodes: BTreeMap<NodeId, Instant>,
+    delayed_nodes: BTreeMap<NodeId, Instant>,
     offered_sources: BTreeMap<GroupId, NodeId>,
     slot_order: [Slot; SLOT_COUNT],
     /// Indexed by `ReadyQueue::to_index`.
@@ -99,6 +101,7 @@ impl Scheduler {
             unprobed_nodes: BTreeSet::new(),
             slow_nodes: BTreeMap::new(),
             busy_nodes: BTreeMap::new(),
+            delayed_nodes: BTreeMap::new(),
             offered_sources: BTreeMap::new(),
             slot_order: Slot::ALL,
             last_groups: [GroupId(0); _],
@@ -125,7 +128,7 @@ impl Scheduler {
         &self.peers
     }
 
-    /// A target with a slow disk forms longer batches, and restarts them only by their helpers' speeds.
+    /// A target with a slow disk forms longer batches.
     pub fn set_disk_slow(&mut self, is_disk_slow: bool) {
         self.is_disk_slow = is_disk_slow;
     }
@@ -167,6 +170,10 @@ impl Scheduler {
                     self.queue.shorten_waits();
                 }
             }
+            RepairEvent::BatchAdmitted { batch, delays } => {
+                self.record_admission(batch, &delays, now)
+            }
+            RepairEvent::BufferRequested(batch) => self.request_buffer(batch),
             RepairEvent::BatchProgressed {
                 batch,
                 received_bytes,
@@ -209,6 +216,7 @@ impl Scheduler {
             self.report_urgent_groups(now);
             self.report_returned_helpers(now);
         }
+        self.grant_buffers();
         if self.actions.is_empty() {
             self.start_next_batch(now);
         }
@@ -277,6 +285,7 @@ impl Scheduler {
             slot_order: self.slot_order,
             slow_nodes: &self.slow_nodes,
             busy_nodes: &self.busy_nodes,
+            delayed_nodes: &self.delayed_nodes,
             measures_chains: omission_counts == [0; SLOT_COUNT]
                 && self
                     .active_since
@@ -384,6 +393,7 @@ impl Scheduler {
         for id in urgent_batches {
             let batch = self.batches.get_batch_mut(id);
             if batch.is_some_and(|batch| std::mem::take(&mut batch.is_rate_limited)) {
+                self.batches.buffers.lift_rate_limit(id);
                 self.actions.push_back(RepairAction::LiftRateLimit(id));
             }
         }

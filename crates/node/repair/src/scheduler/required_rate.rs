@@ -30,6 +30,7 @@ pub(super) struct RateLag {
     updated_at: Option<Instant>,
     /// The last start of a batch, or its restart with priority.
     last_start_at: Option<Instant>,
+    last_priority_progress_at: Option<Instant>,
     /// Priority batches that share a slow source would otherwise all reach `stall_timeout`.
     max_batch_count: Option<usize>,
 }
@@ -64,6 +65,17 @@ impl RateLag {
         let change = to_size(elapsed.map_or(MAX_LEAD, |time| now - time));
         let size = self.size + if is_waiting { change } else { -change };
         self.size = size.clamp(-to_size(MAX_LEAD), to_size(MAX_LAG));
+    }
+
+    pub fn record_priority_progress(&mut self, now: Instant) {
+        self.last_priority_progress_at = Some(now);
+    }
+
+    /// Returns whether the target lags, and priority helps.
+    pub fn is_starving(&self, now: Instant) -> bool {
+        let is_recent = |time| now < time + PROMOTION_INTERVAL;
+        self.compute_priority_batch_count() > 0
+            && self.last_priority_progress_at.is_some_and(is_recent)
     }
 
     fn compute_priority_batch_count(&self) -> usize {

@@ -9,13 +9,20 @@ use coravel_types::{CommitIndex, GroupId, Identity, NodeId, ROW_COUNT, SLOT_COUN
 use rand::Rng;
 use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 use tokio::time::Instant;
 
 /// A party below this share of the others' speed is slow.
 const SLOW_SPEED_RATIO: f64 = 0.7;
+/// Keeps a speed of 0 from hiding the other factor of a product.
+const MIN_SPEED_SHARE: f64 = 0.001;
+/// A replacement's node is expected to have at least this share of its operator's speed.
+const MIN_OPERATOR_SHARE: f64 = 0.25;
 /// Later attempts ignore speed and vary the order. Otherwise every attempt could include a helper
 /// that falsely reports others, or a broken link between two healthy ones.
 pub(super) const MAX_SPEED_GUIDED_ATTEMPT_COUNT: u32 = 3;
+/// A node is slow if it reports this much more than twice the delay of every other candidate.
+const SLOW_DELAY_MARGIN: Duration = Duration::from_secs(1);
 const MAX_STRIPE_SOURCE_COUNT: usize = 24;
 
 /// The target's rating of a node, best first. A source is as good as its worst node.
@@ -55,6 +62,8 @@ pub(super) struct Preferences<'a> {
     pub slow_nodes: &'a BTreeMap<NodeId, Instant>,
     /// Nodes that answered "busy", and until when. Waiting for one is better than a slow node.
     pub busy_nodes: &'a BTreeMap<NodeId, Instant>,
+    /// When the delay in each node's last report ends.
+    pub delayed_nodes: &'a BTreeMap<NodeId, Instant>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -62,7 +71,7 @@ pub(super) struct SourceChoice {
     pub source: Source,
     pub rank: Rank,
     pub omitted_slot: Option<Slot>,
-    /// The node that this source replaces because of its measured speed.
+    /// The node that this source replaces because of its measured speed or its reported delay.
     pub slow_node: Option<NodeId>,
 }
 
@@ -268,6 +277,20 @@ impl<'a> GroupSources<'a> {
         speeds.min_by(f64::total_cmp)
     }
 
+    /// Like `estimate_speed`, but with a floor for each node: its own samples may all be from the
+    /// chain that `source` is to replace.
+    pub fn estimate_replacement_speed(&self, source: Source) -> Option<f64> {
+        let speeds = source.list_nodes().iter().filter_map(|&node| {
+            let operator_speed = self.peers.get_operator_speed(node.operator, self.now)?;
+            Some(
+                self.peers
+                    .estimate_speed(node, self.now)?
+                    .max(MIN_OPERATOR_SHARE * operator_speed),
+            )
+        });
+        speeds.min_by(f64::total_cmp)
+    }
+
     /// Returns the best source that `history` does not rule out. A copy costs a quarter of a
     /// chain's traffic, so it wins a tie unless it is slow.
     pub fn select_source(
@@ -291,6 +314,11 @@ impl<'a> GroupSources<'a> {
             let speeds = copy_speed.zip(self.estimate_speed(chain.source));
             if speeds.is_some_and(|(copy, chain)| copy < SLOW_SPEED_RATIO * chain)
                 || self.is_listed(copy.node, preferences.slow_nodes)
+                || self.is_much_later(
+                    copy.node,
+                    chain.source.list_nodes().iter().copied(),
+                    preferences,
+                )
             {
                 let slow_node = Some(copy.node);
                 return Some(SourceChoice { slow_node, ..chain });
@@ -331,8 +359,19 @@ impl<'a> GroupSources<'a> {
                     .min_by_key(|candidate| candidate.rank)
             })
             .collect();
-        let slow_helper = self
-            .find_slow_helper(&helpers)
+        let is_much_later = |helper: &Candidate| {
+            let nodes = helpers.iter().map(|other| other.node);
+            self.is_much_later(
+                helper.node,
+                nodes.filter(|&node| node != helper.node),
+                preferences,
+            )
+        };
+        let slow_helper = helpers
+            .iter()
+            .copied()
+            .find(is_much_later)
+            .or_else(|| self.find_slow_helper(&helpers))
             .or_else(|| {
                 helpers
                     .iter()
@@ -372,29 +411,57 @@ impl<'a> GroupSources<'a> {
         })
     }
 
+    /// Returns what remains of the longest delay that one of `nodes` has reported.
+    pub fn find_longest_delay(
+        &self,
+        nodes: impl IntoIterator<Item = NodeId>,
+        preferences: Preferences,
+    ) -> Duration {
+        let ends = nodes
+            .into_iter()
+            .filter_map(|node| preferences.delayed_nodes.get(&node));
+        ends.max().map_or(Duration::ZERO, |&end| end - self.now)
+    }
+
+    pub fn is_much_later(
+        &self,
+        node: NodeId,
+        others: impl IntoIterator<Item = NodeId>,
+        preferences: Preferences,
+    ) -> bool {
+        self.find_longest_delay([node], preferences)
+            > 2 * self.find_longest_delay(others, preferences) + SLOW_DELAY_MARGIN
+    }
+
     fn is_listed(&self, node: NodeId, ends: &BTreeMap<NodeId, Instant>) -> bool {
         ends.get(&node).is_some_and(|&end| self.now < end)
     }
 
     /// Returns the helper that is, or whose operator is, furthest below the median. A chain's speed
-    /// counts for each of its helpers, so no peer's report is needed.
+    /// counts for each of its helpers, so no peer's report is needed. A node that was only in one
+    /// slow chain looks as slow as the cause, so the shares of node and operator are multiplied.
     fn find_slow_helper(&self, helpers: &[Candidate]) -> Option<Candidate> {
-        let find_slowest = |get_speed: &dyn Fn(NodeId) -> Option<f64>| {
-            let speeds = helpers
-                .iter()
-                .filter_map(|helper| Some((get_speed(helper.node)?, *helper)));
-            let mut speeds: Vec<_> = speeds.collect();
-            speeds.sort_by(|left, right| left.0.total_cmp(&right.0));
-            let (&(lowest, helper), &(median, _)) = (speeds.first()?, &speeds[speeds.len() / 2]);
-            (lowest < SLOW_SPEED_RATIO * median).then(|| (lowest / median, helper))
+        let list_shares = |get_speed: &dyn Fn(NodeId) -> Option<f64>| {
+            let speeds = Vec::from_iter(helpers.iter().map(|helper| get_speed(helper.node)));
+            let mut known = Vec::from_iter(speeds.iter().flatten().copied());
+            known.sort_by(f64::total_cmp);
+            let median = known.get(known.len() / 2).copied().unwrap_or(0.0);
+            let to_share = move |speed: Option<f64>| {
+                let speed = speed.filter(|&speed| speed < SLOW_SPEED_RATIO * median);
+                speed.map_or(1.0, |speed| MIN_SPEED_SHARE.max(speed / median))
+            };
+            speeds.into_iter().map(to_share)
         };
-        let operator = find_slowest(&|node| self.peers.get_operator_speed(node.operator, self.now));
-        let node = find_slowest(&|node| self.peers.get_node_speed(node, self.now));
-        let slowest = operator
-            .into_iter()
-            .chain(node)
-            .min_by(|left, right| left.0.total_cmp(&right.0));
-        slowest.map(|(_, helper)| helper)
+        let operator_shares =
+            list_shares(&|node| self.peers.get_operator_speed(node.operator, self.now));
+        let node_shares = list_shares(&|node| self.peers.get_node_speed(node, self.now));
+        let shares = operator_shares
+            .zip(node_shares)
+            .map(|(operator, node)| operator * node);
+        let slow_helpers = shares.zip(helpers).filter(|(share, _)| *share < 1.0);
+        slow_helpers
+            .min_by(|left, right| left.0.total_cmp(&right.0))
+            .map(|(_, helper)| *helper)
     }
 
     /// Returns the copies, and then the chains in random order, so that a helper that sends wrong

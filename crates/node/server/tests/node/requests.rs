@@ -283,6 +283,7 @@ async fn fuzzed_requests_get_a_reply_and_change_no_projection() {
         map_version,
         window_size: 1 << 16,
         mask_cipher: None,
+        reports_delays: None,
     };
     let (stripes, segments) = (vec![0..1, 3..5], vec![header.segment; 2]);
     let mut replies = JoinSet::new();
@@ -417,6 +418,7 @@ async fn batch_on_a_read_connection_is_served_as_a_priority_repair() {
         map_version: cluster.get_map_version(),
         window_size: 1 << 16,
         mask_cipher: None,
+        reports_delays: None,
     }));
     let mut stream = node.send_request(Identity::Node(target), &request).await;
     let reply: NodeReply<()> = stream.receive_message().await.unwrap();

@@ -1,5 +1,6 @@
 //! Seeded tests against a model of slow, paused, dead and Byzantine helpers.
 
+mod buffers;
 mod faults;
 mod isolation;
 mod model;

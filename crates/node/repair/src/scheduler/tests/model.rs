@@ -42,6 +42,8 @@ pub fn list_nodes(operator: u32) -> Vec<NodeId> {
 pub enum Behavior {
     /// Bytes per second.
     Serving(f64),
+    /// Like `Serving`, and reports the delay that its running batches have at that speed.
+    Capped(f64),
     Paused,
     /// Sends keepalives and answers probes, but sends no data.
     Stalled,
@@ -62,6 +64,9 @@ struct RunningBatch {
     received_bytes: f64,
     started_at: Instant,
     last_data_at: Instant,
+    is_admitted: bool,
+    has_requested_buffer: bool,
+    has_buffer: bool,
 }
 
 pub struct Model {
@@ -76,6 +81,8 @@ pub struct Model {
     pub is_saturated: bool,
     /// The wait for a batch's first byte, per running batch.
     pub queue_delay: Duration,
+    /// A further wait for the first byte of a batch with this node, and what the node reports.
+    pub disk_delays: BTreeMap<NodeId, (Duration, Duration)>,
     /// Whether a rate-limited batch receives its first bytes.
     pub delivers_first_block: bool,
     /// Whether a repair by stripes runs until the test sends its result.
@@ -125,6 +132,7 @@ impl Model {
             pending: BTreeMap::new(),
             is_saturated: false,
             queue_delay: Duration::ZERO,
+            disk_delays: BTreeMap::new(),
             delivers_first_block: false,
             suspends_stripe_repairs: false,
             urgent_groups: BTreeSet::new(),
@@ -245,12 +253,77 @@ impl Model {
             .unwrap_or(Behavior::Serving(speed))
     }
 
-    fn run_step(&mut self) {
+    /// Returns 0 if the node sends no data.
+    fn get_capacity(&self, node: NodeId) -> f64 {
+        match self.get_behavior(node) {
+            Behavior::Serving(speed) | Behavior::Capped(speed) => speed,
+            Behavior::Paused | Behavior::Stalled | Behavior::Dead | Behavior::Busy => 0.0,
+            _ => HELPER_SPEED,
+        }
+    }
+
+    fn compute_reported_delay(&self, node: NodeId) -> Duration {
+        let Behavior::Capped(speed) = self.get_behavior(node) else {
+            return self
+                .disk_delays
+                .get(&node)
+                .map_or(Duration::ZERO, |delays| delays.1);
+        };
+        let batches = self
+            .running
+            .values()
+            .filter(|batch| batch.source.list_nodes().contains(&node));
+        let unsent_size: f64 = batches.map(|batch| batch.size - batch.received_bytes).sum();
+        Duration::from_secs_f64(unsent_size / speed)
+    }
+
+    /// Returns whether the helpers send as much of `batch` as the target accepts.
+    fn has_data(&self, batch: &RunningBatch) -> bool {
+        let nodes = batch.source.list_nodes();
+        let disk_delay = nodes
+            .iter()
+            .filter_map(|node| Some(self.disk_delays.get(node)?.0))
+            .max();
+        let delay = SETUP_DELAY
+            + self.queue_delay * self.running.len() as u32
+            + disk_delay.unwrap_or_default();
+        (batch.received_bytes > 0.0 || self.now >= batch.started_at + delay)
+            && !(self.is_saturated && batch.plan.class == WorkClass::Repair)
+            && nodes.iter().all(|&node| self.get_capacity(node) > 0.0)
+    }
+
+    fn send_setup_events(&mut self, id: BatchId) {
+        let batch = &self.running[&id];
+        let needs_buffer =
+            !batch.has_requested_buffer && !batch.plan.is_rate_limited && self.has_data(batch);
+        if !batch.is_admitted && self.now >= batch.started_at + SETUP_DELAY {
+            let nodes = batch.source.list_nodes().iter();
+            let delays = nodes
+                .map(|&node| (node, self.compute_reported_delay(node)))
+                .collect();
+            self.running.get_mut(&id).unwrap().is_admitted = true;
+            self.send_event(RepairEvent::BatchAdmitted { batch: id, delays });
+        }
+        if needs_buffer {
+            self.running.get_mut(&id).unwrap().has_requested_buffer = true;
+            self.send_event(RepairEvent::BufferRequested(id));
+        }
+    }
+
+    fn run_actions(&mut self) {
         while let Some(action) = self.scheduler.poll_action(self.now) {
             self.run_action(action);
         }
         self.check_limits();
+    }
+
+    fn run_step(&mut self) {
+        self.run_actions();
         self.now += STEP;
+        for id in Vec::from_iter(self.running.keys().copied()) {
+            self.send_setup_events(id);
+        }
+        self.run_actions();
         self.transfer_bytes();
         let is_tick = self.now >= self.next_tick;
         for id in Vec::from_iter(self.running.keys().copied()) {
@@ -277,6 +350,11 @@ impl Model {
         match action {
             RepairAction::StartBatch(plan) => self.start_batch(plan),
             RepairAction::AbortBatch { batch, .. } => drop(self.running.remove(&batch)),
+            RepairAction::GrantBuffer(batch) => {
+                if let Some(batch) = self.running.get_mut(&batch) {
+                    batch.has_buffer = true;
+                }
+            }
             RepairAction::LiftRateLimit(batch) => {
                 if let Some(batch) = self.running.get_mut(&batch) {
                     batch.plan.is_rate_limited = false;
@@ -321,6 +399,9 @@ impl Model {
                     received_bytes: 0.0,
                     started_at: self.now,
                     last_data_at: self.now,
+                    is_admitted: false,
+                    has_requested_buffer: false,
+                    has_buffer: false,
                 };
                 self.running.insert(batch.plan.id, batch);
             }
@@ -368,7 +449,10 @@ impl Model {
             .filter(|repair| repair.plan.class == WorkClass::Repair);
         let (count, size) = (
             repairs.clone().count(),
-            repairs.map(|repair| repair.size).sum::<f64>(),
+            repairs
+                .filter(|repair| repair.has_buffer)
+                .map(|repair| repair.size)
+                .sum::<f64>(),
         );
         assert!(
             count <= self.config.max_in_flight.get() as usize,
@@ -391,25 +475,13 @@ impl Model {
         let mut flows = Vec::new();
         for (&id, batch) in &self.running {
             let nodes = [batch.source.list_nodes(), &[TARGET]].concat();
-            for &node in &nodes {
-                capacities.insert(
-                    node,
-                    match self.get_behavior(node) {
-                        Behavior::Serving(speed) => speed,
-                        Behavior::Paused | Behavior::Stalled | Behavior::Dead | Behavior::Busy => {
-                            0.0
-                        }
-                        _ => HELPER_SPEED,
-                    },
-                );
-            }
-            let is_starved = self.is_saturated && batch.plan.class == WorkClass::Repair;
-            let delay = SETUP_DELAY + self.queue_delay * self.running.len() as u32;
-            if (batch.received_bytes > 0.0 || self.now >= batch.started_at + delay)
-                && !is_starved
-                && (!batch.plan.is_rate_limited
-                    || (self.delivers_first_block && batch.received_bytes == 0.0))
-            {
+            capacities.extend(nodes.iter().map(|&node| (node, self.get_capacity(node))));
+            let is_accepted = if batch.plan.is_rate_limited {
+                self.delivers_first_block && batch.received_bytes == 0.0
+            } else {
+                batch.has_buffer
+            };
+            if is_accepted && self.has_data(batch) {
                 flows.push((id, nodes));
             }
         }
@@ -499,7 +571,10 @@ impl Model {
         let is_wrong = behaviors.iter().any(|behavior| {
             !matches!(
                 behavior,
-                Behavior::Serving(_) | Behavior::Paused | Behavior::PartitionedFromTarget
+                Behavior::Serving(_)
+                    | Behavior::Capped(_)
+                    | Behavior::Paused
+                    | Behavior::PartitionedFromTarget
             )
         });
         for item in &batch.plan.segments {

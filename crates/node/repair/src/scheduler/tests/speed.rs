@@ -119,45 +119,69 @@ fn target_with_a_slow_disk_forms_long_batches_to_the_end() {
 }
 
 #[test]
-fn target_with_a_slow_disk_restarts_a_batch_for_a_slow_helper_but_not_for_its_queue() {
-    let count_restarts = |delay_seconds| {
+fn batch_is_restarted_for_a_slow_helper_but_not_for_its_reported_queue() {
+    let count_restarts = |is_disk_slow, delays_ms: [u64; 2]| {
         let mut model = build_model(0);
-        model.scheduler.set_disk_slow(true);
+        model.scheduler.set_disk_slow(is_disk_slow);
         model.add_segments(800, LARGE_SIZE, GROUP_COUNT);
-        model.run_for(5.0);
-        model.set_behavior(&list_nodes(2), Behavior::Serving(HELPER_SPEED / 50.0));
-        model.run_for(delay_seconds);
-        model.behaviors.clear();
+        let delays = delays_ms.map(Duration::from_millis).into();
+        model.disk_delays = list_nodes(2)
+            .into_iter()
+            .map(|node| (node, delays))
+            .collect();
         model.run_to_completion();
         let counts = model.plans.iter().map(|plan| plan.segments.len());
         counts.sum::<usize>() - 800
     };
-    assert_eq!(count_restarts(1.0), 0);
-    assert!(count_restarts(10.0) > 0);
+    for is_disk_slow in [false, true] {
+        // Contention between chains restarts up to 1% of the segments.
+        assert!(count_restarts(is_disk_slow, [1000, 1000]) <= 8);
+        assert!(count_restarts(is_disk_slow, [1000, 0]) > 16);
+        assert!(count_restarts(is_disk_slow, [10_000, 1000]) > 16);
+    }
 }
 
-/// Returns how many of 300 short rebuilds onto a slow disk end in 10 s, beside a capped operator.
-fn count_fast_rebuilds() -> usize {
-    let is_fast = |seed: &u64| {
-        let mut model = build_model(*seed);
+/// Returns the longest of 300 short rebuilds onto a slow disk, beside an operator with `behavior`.
+fn time_slowest_short_rebuild(behavior: Behavior) -> f64 {
+    let time_rebuild = |seed| {
+        let mut model = build_model(seed);
         model.scheduler.set_disk_slow(true);
-        model.set_behavior(&list_nodes(2), Behavior::Serving(200e3));
+        model.set_behavior(&list_nodes(2), behavior);
         model.add_segments(28, LARGE_SIZE, GROUP_COUNT);
-        model.run_to_completion() < 10.0
+        model.run_to_completion()
     };
-    (0..300).filter(is_fast).count()
+    (0..300).map(time_rebuild).fold(0.0, f64::max)
 }
 
 #[test]
-fn target_with_a_slow_disk_usually_leaves_a_capped_operator_in_a_short_rebuild() {
-    let fast_count = count_fast_rebuilds();
-    assert!(fast_count >= 240, "fast_count={fast_count}");
-}
-
-#[test]
-#[should_panic = "known issue"]
 fn target_with_a_slow_disk_always_leaves_a_capped_operator_in_a_short_rebuild() {
-    assert_eq!(count_fast_rebuilds(), 300, "known issue: a slow rebuild");
+    let seconds = time_slowest_short_rebuild(Behavior::Serving(200e3));
+    assert!(seconds < 10.0, "seconds={seconds}");
+}
+
+#[test]
+fn operator_that_reports_its_cap_delays_a_short_rebuild_like_a_stopped_one() {
+    let [capped, stopped] =
+        [Behavior::Capped(200e3), Behavior::Dead].map(time_slowest_short_rebuild);
+    assert!(capped < stopped + 0.25, "{capped} s against {stopped} s");
+}
+
+#[test]
+fn equally_capped_operators_share_the_load_without_restarts() {
+    let mut model = build_model(0);
+    for operator in 0..5 {
+        model.set_behavior(&list_nodes(operator), Behavior::Capped(HELPER_SPEED));
+    }
+    model.add_segments(2400, LARGE_SIZE, GROUP_COUNT);
+    let capped_seconds = model.run_to_completion();
+    assert!(model.received_bytes < 1.01 * model.restored_bytes);
+    let mut model = build_model(0);
+    model.add_segments(2400, LARGE_SIZE, GROUP_COUNT);
+    let seconds = model.run_to_completion();
+    assert!(
+        capped_seconds < 1.05 * seconds,
+        "{capped_seconds} s against {seconds} s"
+    );
 }
 
 #[test]
