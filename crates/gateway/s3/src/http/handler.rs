@@ -162,7 +162,9 @@ impl RequestHandler {
         }
         let response = complete_response(response, error_code, &state);
         if is_refusal {
-            let delay = self.refusal_pacer.schedule_refusal(Instant::now().into());
+            let delay = self
+                .refusal_pacer
+                .schedule_refusal(state.direction, Instant::now().into());
             if !delay.is_zero() {
                 tokio::time::sleep(delay).await;
             }
