@@ -16,12 +16,17 @@ const LIGHT_TENANT_DIVISOR: usize = 8;
 /// A tenant is not refused while its waiting transfers need at most this long at its measured rate.
 /// The shortest default timeout of a common SDK is 30 s.
 const MAX_EXPECTED_WAIT: Duration = Duration::from_secs(25);
+/// From this many waiters, which exceed the threads of any common client, the limit is lower.
+const LONG_QUEUE_LENGTH: usize = 2048;
+const MAX_LONG_QUEUE_WAIT: Duration = Duration::from_secs(5);
 /// A request of the highest priority is refused at this multiple of the queue's limits.
 const MAX_PRIORITY_FACTOR: f64 = 3.0;
 /// A tenant that is refused while this many of its requests wait has more than a burst, or than one
 /// client's threads. So has one that is refused after a signal of an overload. From then on a long
 /// queue only delays it, so the queue is kept short.
 const MIN_OVERFLOW_WAITING_COUNT: usize = 256;
+/// Transfers can take so long that a full queue has fewer. They also overflow at this many refusals.
+const MIN_OVERFLOW_REFUSAL_COUNT: usize = 256;
 /// Such an overflow ends after this long without a refusal.
 const OVERFLOW_DURATION: Duration = Duration::from_secs(2);
 /// Meanwhile a request is refused if the oldest has waited this long, and half of the tenant's running
@@ -64,6 +69,8 @@ struct TenantState {
     waiting_weight: usize,
     /// The last refusal of an overflow. See `MIN_OVERFLOW_WAITING_COUNT`.
     overflowed_at: Option<Instant>,
+    /// The last refusal, and the number of refusals since a pause of `OVERFLOW_DURATION`.
+    refusals: Option<(Instant, usize)>,
     /// The bytes of all calls of `record_progress`.
     transferred_size: u64,
 }
@@ -116,17 +123,32 @@ impl QueueState {
             (self.adaptive_limit.as_ref()).map_or(0, AdaptiveLimit::get_unproven_weight);
         let min_waiting_count = self.limits.min_waiting_count + unproven_count;
         let transferred_size = tenant.transferred_size - oldest.initial_transferred_size;
+        let max_wait = if waiting_count < LONG_QUEUE_LENGTH {
+            MAX_EXPECTED_WAIT
+        } else {
+            MAX_LONG_QUEUE_WAIT
+        };
         let exceeds_long_queue = waiting_count as f64 >= min_waiting_count as f64 * factor
             && age > self.limits.max_age.mul_f64(factor)
             && tenant.waiting_size as f64
-                >= transferred_size as f64 * MAX_EXPECTED_WAIT.div_duration_f64(age);
+                >= transferred_size as f64 * max_wait.div_duration_f64(age);
         if !exceeds_short_queue && !exceeds_long_queue {
             return Ok(());
         }
+        let refusals = tenant
+            .refusals
+            .filter(|&(time, _)| now - time < OVERFLOW_DURATION);
+        let refusal_count = refusals.map_or(1, |(_, count)| count + 1);
+        tenant.refusals = Some((now, refusal_count));
+        let has_transfer_overflow =
+            transferred_size > 0 && refusal_count >= MIN_OVERFLOW_REFUSAL_COUNT;
         let starts_overflow = |limit: &AdaptiveLimit| {
             waiting_count >= MIN_OVERFLOW_WAITING_COUNT || limit.is_congested()
         };
-        if is_overflowing || self.adaptive_limit.as_ref().is_some_and(starts_overflow) {
+        if is_overflowing
+            || has_transfer_overflow
+            || self.adaptive_limit.as_ref().is_some_and(starts_overflow)
+        {
             tenant.overflowed_at = Some(now);
         }
         Err(Overloaded::QueueAge { age })
@@ -441,6 +463,50 @@ mod tests {
             permits.pop();
             assert_eq!(queue.check_age(&tenant, later), Ok(()));
         }
+    }
+
+    /// Offers `count_arrivals(unfinished_count)` transfers in each tick of 100 ms for a minute, of
+    /// which `service_count` end in a tick. Returns the refusals and the final number of waiters.
+    fn run_transfers(
+        service_count: usize,
+        count_arrivals: impl Fn(usize) -> usize,
+    ) -> (usize, usize) {
+        const SIZE: usize = 1 << 20;
+        let limits = QueueLimits {
+            capacity: 64,
+            ..LIMITS
+        };
+        let (queue, tenant, start) = (FairQueue::new(limits), build_tenant(0), Instant::now());
+        let (mut permits, mut refusal_count) = (VecDeque::new(), 0);
+        for tick in 0..600 {
+            let now = start + Duration::from_millis(100) * tick;
+            for _ in 0..count_arrivals(permits.len()) {
+                match queue.try_admit_transfer(&tenant, 1, SIZE as u64, now) {
+                    Ok(permit) => permits.push_back(permit),
+                    Err(_) => refusal_count += 1,
+                }
+            }
+            for permit in permits.drain(..service_count) {
+                permit.record_progress(SIZE);
+            }
+        }
+        (refusal_count, permits.len().saturating_sub(limits.capacity))
+    }
+
+    #[test]
+    fn lasting_overload_of_transfers_has_a_short_queue_and_fixed_threads_have_no_refusal() {
+        for (service_count, thread_count) in [(1, 256), (6, 1280), (50, 1280)] {
+            let (_, waiting_count) = run_transfers(service_count, |_| 5 * service_count);
+            assert!(
+                waiting_count <= 32 + 10 * service_count,
+                "waiting_count={waiting_count}"
+            );
+            let (refusal_count, _) = run_transfers(service_count, |count| thread_count - count);
+            assert_eq!(refusal_count, 0, "thread_count={thread_count}");
+        }
+        // 25 s of these transfers are more than a gateway has connections.
+        let count_arrivals = |count| 250.min(6000 - count);
+        assert!(run_transfers(50, count_arrivals).1 <= 500);
     }
 
     #[test]
