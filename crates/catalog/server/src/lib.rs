@@ -15,6 +15,7 @@ mod integrity;
 mod internal;
 mod lease;
 mod metrics;
+mod pending_keys;
 mod proposal_scheduler;
 mod replica;
 mod run;

@@ -24,13 +24,21 @@ enum ResourceName<'a> {
 }
 
 /// The hash of something that a mutation can write or discard. A collision only causes a delay.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Resource(u64);
 
 impl Resource {
     fn new(hospital: HospitalId, name: ResourceName) -> Self {
         static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
         Self(HASHER.hash_one((hospital, name)))
+    }
+
+    pub fn for_key(hospital: HospitalId, bucket: &str, key: &str) -> Self {
+        Self::new(hospital, ResourceName::Key(bucket, key))
+    }
+
+    pub fn for_bucket(hospital: HospitalId, bucket: &str) -> Self {
+        Self::new(hospital, ResourceName::Bucket(bucket))
     }
 
     pub fn list_for_scope(hospital: HospitalId, scope: &TicketScope) -> Vec<Self> {

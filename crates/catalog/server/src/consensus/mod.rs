@@ -28,7 +28,7 @@ pub use network::NetworkFactory;
 pub use observer::{follow_raft_state, read_view, track_readiness};
 pub use raft_server::serve_raft_message;
 pub use reachability::{accepts_handover, check_leader_reachability};
-pub use read_index::ReadIndexSource;
+pub use read_index::{ReadIndex, ReadIndexSource};
 pub use rejoin::{handle_probe, run_activation, run_rejoin};
 pub use transfer::{forward_export, receive_export, send_export};
 pub use unacknowledged_appends::build_unacknowledged_append;

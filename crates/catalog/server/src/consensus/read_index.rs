@@ -7,7 +7,7 @@ use super::network::Permission;
 use crate::error::{RequestError, build_unavailable};
 use crate::internal::{Connection, PeerRequest, RaftMessage};
 use crate::replica::{RaftView, Replica};
-use coravel_catalog_raft::types::{ReplicaId, Vote};
+use coravel_catalog_raft::types::{LogId, ReplicaId, Vote};
 use coravel_protocol::catalog::CatalogFailure;
 use coravel_types::CatalogHostId;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -31,6 +31,14 @@ pub fn check_vote(replica: &Replica, leader_vote: &Vote) -> Result<(), CatalogFa
     Permission::Replication(leader_vote.leader_id).check_rule(&replica.restart.borrow())
 }
 
+#[derive(Clone, Copy)]
+pub struct ReadIndex {
+    /// Covers every entry that committed before the round.
+    pub index: u64,
+    /// The entry at `index`, if this replica has appended it and has led ever since.
+    pub own_entry: Option<LogId>,
+}
+
 #[derive(Default)]
 pub struct ReadIndexSource {
     connections: BTreeMap<CatalogHostId, Connection>,
@@ -41,12 +49,11 @@ pub struct ReadIndexSource {
 }
 
 impl ReadIndexSource {
-    /// Returns a log index that covers every entry committed before the call.
     pub async fn fetch_read_index(
         &mut self,
         replica: &Replica,
         view: &RaftView,
-    ) -> Result<u64, RequestError> {
+    ) -> Result<ReadIndex, RequestError> {
         if !view.is_leader {
             let leader = view
                 .leader
@@ -56,7 +63,10 @@ impl ReadIndexSource {
                 .send_request(&replica.wrap_request(PeerRequest::GetReadIndex))
                 .await?;
             self.connections.insert(leader.host, connection);
-            return Ok(index);
+            return Ok(ReadIndex {
+                index,
+                own_entry: None,
+            });
         }
         let state = replica.raft.with_raft_state(|state| {
             (
@@ -74,7 +84,10 @@ impl ReadIndexSource {
         self.confirm_leadership(replica, vote, membership.membership().get_joint_config())
             .await?;
         check_vote(replica, &vote)?;
-        Ok(committed.index)
+        Ok(ReadIndex {
+            index: committed.index,
+            own_entry: Some(committed),
+        })
     }
 
     fn take_connection(&mut self, replica: &Replica, host: CatalogHostId) -> Connection {

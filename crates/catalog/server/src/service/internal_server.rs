@@ -138,7 +138,7 @@ async fn serve_peer_request(
         PeerRequest::GetReadIndex => {
             replica.check_leader()?;
             replica.check_trusted()?;
-            send_reply(stream, replica.reads.get_read_index().await?).await
+            send_reply(stream, replica.reads.get_read_index().await?.index).await
         }
         PeerRequest::GetMapChecksum => send_reply(stream, compute_map_checksum(replica)).await,
         PeerRequest::HashRows { ranges, min_index } => {

@@ -3,13 +3,16 @@
 use super::dates::PendingDate;
 use crate::error::build_unavailable;
 use crate::integrity::confirm_outcomes;
+use crate::pending_keys::{EntryNumber, PendingKeys};
 use crate::proposal_scheduler::{ProposalCost, ProposalScheduler, QueueId, count_command_rows};
 use crate::replica::Replica;
+use crate::ticket_queue::Resource;
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::types::{CommandBatch, TypeConfig};
 use coravel_catalog_state::LogCommand;
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{MAX_COMMAND_BYTES, Mutation};
+use coravel_protocol::ticket::TicketScope;
 use coravel_types::{GatewayId, tagged::encode_value};
 use futures::TryFutureExt;
 use openraft::alias::OneshotReceiverOf;
@@ -41,6 +44,8 @@ struct Proposal {
     command_count: usize,
     reply: oneshot::Sender<ProposalResult>,
     date: Option<PendingDate>,
+    /// The scope of a mutation with a ticket.
+    resources: Vec<Resource>,
     _memory: OwnedSemaphorePermit,
 }
 
@@ -48,6 +53,7 @@ pub struct ProposalQueue {
     scheduler: Mutex<ProposalScheduler<(Proposal, Encoder)>>,
     arrival: Notify,
     memory: Arc<Semaphore>,
+    pub(super) pending_keys: Mutex<PendingKeys>,
 }
 
 impl Default for ProposalQueue {
@@ -55,6 +61,7 @@ impl Default for ProposalQueue {
         Self {
             scheduler: Mutex::default(),
             arrival: Notify::new(),
+            pending_keys: Mutex::default(),
             memory: Arc::new(Semaphore::new(MAX_PENDING_BYTES as usize)),
         }
     }
@@ -73,7 +80,7 @@ impl ProposalQueue {
             gateway_index: 0,
         };
         let encoder = Box::new(|_: &Replica| Ok((batch, None)));
-        self.enqueue_proposal(queue, cost, commands.len(), encoder)?
+        self.enqueue_proposal(queue, cost, commands.len(), Vec::new(), encoder)?
             .await
     }
 
@@ -96,11 +103,19 @@ impl ProposalQueue {
             size_bytes: encode_value(&mutation).len(),
             gateway_index: gateway.index,
         };
+        let scope = TicketScope::for_operation(&mutation.operation);
+        let resources = Resource::list_for_scope(gateway.hospital, &scope);
         let encoder = Box::new(|replica: &Replica| {
             let (command, date) = date_mutation(replica, mutation)?;
             Ok((CommandBatch::encode_commands(&[command]), Some(date)))
         });
-        self.enqueue_proposal(QueueId::Mutations(gateway.hospital), cost, 1, encoder)
+        self.enqueue_proposal(
+            QueueId::Mutations(gateway.hospital),
+            cost,
+            1,
+            resources,
+            encoder,
+        )
     }
 
     fn enqueue_proposal(
@@ -108,6 +123,7 @@ impl ProposalQueue {
         queue: QueueId,
         cost: ProposalCost,
         command_count: usize,
+        resources: Vec<Resource>,
         encoder: Encoder,
     ) -> Result<impl Future<Output = ProposalResult> + use<>, CatalogFailure> {
         let size_bytes = cost.size_bytes;
@@ -126,6 +142,7 @@ impl ProposalQueue {
                 command_count,
                 reply,
                 date: None,
+                resources,
                 _memory: memory
                     .map_err(|_| build_unavailable("too many bytes of commands are pending"))?,
             };
@@ -171,9 +188,15 @@ pub async fn run_proposer(replica: Arc<Replica>) -> Result<(), ReplicaError> {
             let disk_time =
                 replica.disk_space.get_quorum_latency() * MAX_PENDING_ENTRY_COUNT as u32;
             let deadline = Instant::now() + COMMIT_TIMEOUT + disk_time;
+            let resources = proposals.iter().flat_map(|proposal| &proposal.resources);
+            let number = queue
+                .pending_keys
+                .lock()
+                .add_entry(resources.copied().collect());
             let completion = append_entry(&replica, batch, deadline).await;
             commits.spawn(reply_after_commit(
                 replica.clone(),
+                number,
                 proposals,
                 completion,
                 deadline,
@@ -214,11 +237,20 @@ async fn append_entry(replica: &Replica, batch: CommandBatch, deadline: Instant)
 
 async fn reply_after_commit(
     replica: Arc<Replica>,
+    number: EntryNumber,
     mut proposals: Vec<Proposal>,
     mut completion: Completion,
     deadline: Instant,
 ) {
-    let mut result = match timeout_at(deadline, &mut completion).await {
+    let result = timeout_at(deadline, &mut completion).await;
+    if let Ok(Ok(Ok(_))) = result {
+        replica
+            .proposals
+            .pending_keys
+            .lock()
+            .record_applied_entry(number);
+    }
+    let mut result = match result {
         Ok(Ok(Ok(response))) if confirm_outcomes(&replica).await => Ok(response.data.into_iter()),
         Ok(Ok(Ok(_))) => Err(build_unknown_outcome(
             "the leader's first scrub is running, and no majority confirmed its state hash",

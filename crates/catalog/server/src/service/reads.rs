@@ -4,7 +4,7 @@
 //! started. On the leader a round is a confirmation by a quorum; elsewhere, a request to the leader.
 
 use super::admission::QueryPermits;
-use crate::consensus::ReadIndexSource;
+use crate::consensus::{ReadIndex, ReadIndexSource};
 use crate::error::build_unavailable;
 use crate::integrity::run_confirmed_query;
 use crate::lease::wait_for_lease;
@@ -13,6 +13,7 @@ use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::run_blocking;
 use coravel_protocol::catalog::{CatalogFailure, QueryOutcome};
 use coravel_protocol::query::{GetPosition, Query, TypedQuery};
+use coravel_protocol::ticket::uses_tickets;
 use coravel_runtime::{CpuClass, Executors, read_wall_clock_ms};
 use coravel_types::Identity;
 use minicbor::bytes::ByteVec;
@@ -36,7 +37,7 @@ const MAX_INLINE_TIME_US: u64 = 200;
 const MAX_INLINE_SEGMENT_COUNT: usize = 256;
 const AVERAGE_WINDOW: u64 = 16;
 
-type Waiter = oneshot::Sender<u64>;
+type Waiter = oneshot::Sender<ReadIndex>;
 
 pub struct ReadQueue {
     waiters: mpsc::Sender<Waiter>,
@@ -57,7 +58,7 @@ impl ReadQueue {
     }
 
     /// Returns a log index that covers every entry committed before the call.
-    pub async fn get_read_index(&self) -> Result<u64, CatalogFailure> {
+    pub async fn get_read_index(&self) -> Result<ReadIndex, CatalogFailure> {
         let (sender, receiver) = oneshot::channel();
         self.waiters
             .try_send(sender)
@@ -114,6 +115,30 @@ pub async fn run_read_rounds(
 
 /// Returns once the state machine includes every command that committed before the call.
 pub async fn wait_for_commits(replica: &Replica) -> Result<(), CatalogFailure> {
+    wait_for_relevant_commits(replica, false).await
+}
+
+/// Returns whether `query` is a lookup that no entry of this replica's has yet to change.
+fn is_independent_lookup(replica: &Replica, caller: Identity, query: &Query) -> bool {
+    let (Query::LookupObject(lookup), Identity::Gateway(gateway)) =
+        (query.split_name_key().0, caller)
+    else {
+        return false;
+    };
+    // `PendingKeys` has only the mutations with tickets.
+    uses_tickets(replica.state.get_map().membership.feature_level)
+        && !replica
+            .proposals
+            .pending_keys
+            .lock()
+            .may_change_object(gateway.hospital, &lookup.name)
+}
+
+/// Like `wait_for_commits`. If `may_skip_own_entries`, a leader does not wait for those of its term.
+async fn wait_for_relevant_commits(
+    replica: &Replica,
+    may_skip_own_entries: bool,
+) -> Result<(), CatalogFailure> {
     replica.check_active()?;
     replica.check_host_majority()?;
     if replica.check_trusted().is_err() {
@@ -124,8 +149,11 @@ pub async fn wait_for_commits(replica: &Replica) -> Result<(), CatalogFailure> {
         .await;
         replica.check_trusted()?;
     }
-    let index = replica.reads.get_read_index().await?;
-    if replica.applied.borrow().index() >= Some(index) {
+    let ReadIndex { index, own_entry } = replica.reads.get_read_index().await?;
+    let last_applied = *replica.applied.borrow();
+    let lacks_only_own_entries = (own_entry.zip(last_applied))
+        .is_some_and(|(entry, applied)| entry.leader_id == applied.leader_id);
+    if last_applied.index() >= Some(index) || (may_skip_own_entries && lacks_only_own_entries) {
         return Ok(());
     }
     replica
@@ -146,7 +174,11 @@ pub async fn wait_for_commits(replica: &Replica) -> Result<(), CatalogFailure> {
 
 /// Like `wait_for_commits`, and fails while the catalog has no incarnation or no lease.
 pub async fn prepare_read(replica: &Replica) -> Result<(), CatalogFailure> {
-    wait_for_commits(replica).await?;
+    prepare_query(replica, false).await
+}
+
+async fn prepare_query(replica: &Replica, is_independent: bool) -> Result<(), CatalogFailure> {
+    wait_for_relevant_commits(replica, is_independent).await?;
     wait_for_lease(replica).await?;
     check_started(replica)
 }
@@ -188,7 +220,7 @@ pub async fn run_local_query(
     caller: Identity,
     query: Query,
 ) -> Result<QueryOutcome, CatalogFailure> {
-    prepare_read(replica).await?;
+    prepare_query(replica, is_independent_lookup(replica, caller, &query)).await?;
     let is_point_query = matches!(
         query.split_name_key().0,
         Query::GetPosition(_)
