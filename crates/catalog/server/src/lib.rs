@@ -19,6 +19,7 @@ mod pending_keys;
 mod proposal_scheduler;
 mod replica;
 mod run;
+mod send_history;
 mod service;
 mod storage;
 mod ticket_queue;
