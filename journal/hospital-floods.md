@@ -33,5 +33,27 @@ those threads only while they wait for the disk.
 
 **The cost:** one hospital's listings get at most half of a replica, and have fewer reads in flight on a cold disk. Slow ones are hedged to other replicas, as before.
 
+## Long entries
+
+A lookup waited until the leader had applied every committed entry. An entry of 1,000 delete markers took 65 ms, and two are in flight.
+
+| Option | Result |
+|---|---|
+| Shorter entries | One DeleteObjects is atomic, and already fills an entry |
+| Read at the applied index | Not linearizable: a follower can apply an entry, and show it, before the leader has |
+| A read index for each hospital | A hospital that writes has a mutation in nearly every entry |
+| **Skip the leader's own entries unless they name the key or its bucket** | Chosen (`pending_keys.rs`). Only mutations change what a lookup returns |
+
+The leader checks its unapplied entries before the quorum's round. That round must confirm a commit of its own term, and its last applied entry must be of that term too.
+So every skipped entry was in the list. An entry leaves the list only when it or a later one has been applied, never by a failure or a timeout.
+
+| This change by itself, development builds | GET p50; p99 before, ms | After |
+|---|---|---|
+| DeleteObjects that create markers | 114; 233 | 7; 23 |
+
+The other hospital's PUTs still wait for those entries, with a p99 of 330 ms. So do its listings, and lookups on a follower.
+
+## Not built
+
 **The wrong guess** was that point queries need a fair queue in the gateways' runtime. Six gateways could not saturate one CPU with them. By extrapolation, a hospital that
 fills its request memory has 12,000 queries in flight, which are 0.5 s of one CPU and 65 ms of eight.

@@ -81,6 +81,26 @@ With saturated CPUs, tickets reduce the refusals from 31% to 6%, and miss the go
 which fits the late tickets described above; the refused requests were not traced. The remedy changes what rows store and how salvage
 ranks versions, and remains unbuilt.
 
+### Delayed writes that follow each other
+
+The remedy above changes rows and salvage. The leader can instead raise the fence before it is sealed (`send_history.rs`). It remembers for each key when the requests of its
+tickets were sent. If all were sent before a write's fence, that write takes its ticket as its fence. No row changes, fences still ascend, and an old peer only loses the gain.
+
+| Option | Why not |
+|---|---|
+| A row stores its own request's send time | A delayed write could then replace one that had replaced a newer write. The time must be the greatest of all earlier tickets |
+| Take the ticket when the stall starts | A stalled upload would hold its key for 30 s, and running writes would wait for queued ones |
+| A write counts as sent at its header | A slow upload that ends after a stalled write's arrival would lose its protection |
+| It counts as sent at the gateway's last wait for its bytes | Built first: 12 to 29 refusals. A socket is also empty for a moment after each large read of a blocked sender |
+| **At its header, plus the waits that its client caused** | Chosen |
+
+48 PUTs of 16 MiB to one key, with the gateway on one CPU, development builds, and a load average of 100: 46, 42 and 43 were refused before, and 37, 0, 0 and 0 after.
+In a traced run without a refusal the send times spanned 120 ms. The run with refusals was not traced. They are expected whenever a write overtakes one whose stall began 200 ms before its own
+sending, because the guarantee requires them. So the test of this load is still expected to fail at times.
+
+The send time is an upper bound whichever of the two clocks is slower, under the same assumption as the fence: the sign of their drift does not change between two tickets.
+**Safety now depends on a ticket's scope** covering the keys of its mutation, which had only ordered the queue.
+
 ## Decisions
 
 - **No stream or task per ticket on the leader.** A ticket bound to its stream would be released when its gateway dies, but every small PUT would hold

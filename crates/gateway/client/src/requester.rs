@@ -23,8 +23,8 @@ pub trait Requester: Send + Sync {
     /// if this process had not delayed it.
     fn get_arrival_interval(&self) -> Range<Instant>;
 
-    /// Returns an instant by which the request had started, and after which this process never had to
-    /// wait for its bytes. A write that arrived later may overwrite it, however long both are delayed.
+    /// Returns when the request's last byte would have arrived if this process had never slowed it,
+    /// and no earlier than its header. A write that arrived later may overwrite it after any delay.
     fn find_send_instant(&self) -> Option<Instant> {
         None
     }
