@@ -37,6 +37,7 @@ NORMAL_DURATION_S = 5
 # Larger bodies wait for `100 Continue`, as those of most SDKs do.
 MAX_IMMEDIATE_BODY_SIZE = 64 << 10
 VERIFIED_OBJECT_COUNT = 20
+NODE_CORE_COUNT = 2
 
 
 def presign_uploads(client, paths):
@@ -124,10 +125,13 @@ def restart_with_slow_disks(cluster, processes, delay_ms):
 
 def confine_processes(cluster, role, core_count):
     cpus = sorted(os.sched_getaffinity(0))
-    assert core_count < len(cpus), f"--cores={core_count} leaves none of the {len(cpus)} CPUs to the other processes"
-    os.sched_setaffinity(0, cpus[core_count:])
+    # The nodes' upload threads yield to others, so the gateways' refusals would make them the bottleneck.
+    node_end = core_count + (0 if role == "node" else NODE_CORE_COUNT)
+    assert node_end < len(cpus), f"--cores={core_count} leaves none of the {len(cpus)} CPUs to the other processes"
+    cpus_by_role = {"node": cpus[core_count:node_end]} | {role: cpus[:core_count]}
+    os.sched_setaffinity(0, cpus[node_end:])
     for process in cluster.list_processes():
-        assigned = cpus[:core_count] if process["role"] == role else cpus[core_count:]
+        assigned = cpus_by_role.get(process["role"], cpus[node_end:])
         run_command("taskset", "-apc", ",".join(map(str, assigned)), cluster.get_pid(process))
 
 

@@ -2,6 +2,7 @@
 
 use crate::support::*;
 use coravel_client::{ClientError, Direction};
+use coravel_devcluster::ClusterOptions;
 use futures::FutureExt;
 use std::time::Duration;
 
@@ -105,4 +106,28 @@ async fn large_write_counts_in_the_request_queue_again_after_its_transfer() {
     drop(writer);
     running.pop();
     assert_eq!(count_free_slots(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn busy_nodes_lower_the_limits_of_requests_and_of_transfers() {
+    let mut options = ClusterOptions::new(BINARY);
+    // One transfer would take all of it, so each is refused.
+    options.overrides = vec!["node.transfer_memory_bytes=524288".parse().unwrap()];
+    let fixture = Fixture::start_with_options(&options, |_| {}).await;
+    let (client, name, metadata) = (&fixture.client, build_name("key"), Default::default());
+    let start_large_write = || client.start_put(&name, 16 * MIB, &metadata);
+    let admit_write = || client.admit_request("key", Direction::Write);
+    let _writer = start_large_write().await.unwrap();
+    assert!(start_large_write().now_or_never().is_some());
+    // A stall of this test would let the limits expire, so each check has its own signal.
+    wait_until("lower limits", async || {
+        let result = fixture.put_object("other", &"content".into()).await;
+        assert!(
+            matches!(result, Err(ClientError::Overloaded(_))),
+            "{result:?}"
+        );
+        let running = Vec::from_iter(std::iter::from_fn(|| admit_write().now_or_never()));
+        running.len() < INITIAL_WRITE_COUNT / 2 && start_large_write().now_or_never().is_none()
+    })
+    .await;
 }

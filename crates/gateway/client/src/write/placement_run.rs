@@ -6,6 +6,8 @@
 //! (journal/hard-disks.md).
 
 use coravel_types::GroupId;
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// A node reads a larger projection without its neighbours.
 const MAX_SMALL_SEGMENT_SIZE: usize = 512 << 10;
@@ -14,6 +16,10 @@ const MAX_RUN_COUNT: usize = 64;
 /// While the groups are small, a run has at most this share of the small segments so far, so that
 /// a few uploads spread too.
 const HISTORY_DIVISOR: usize = 32;
+/// All groups count as busy for this long after nodes have refused a segment twice.
+const OVERLOAD_DURATION: Duration = Duration::from_secs(5);
+/// Even then, a segment with this many refusals gets another group.
+const MAX_BUSY_ATTEMPT_COUNT: u32 = 3;
 
 /// One client's current run. All sizes are of one projection.
 #[derive(Default)]
@@ -26,6 +32,8 @@ pub(crate) struct PlacementRun {
     total_count: usize,
     /// The leader's limit. No run continues while it is 0.
     max_size: usize,
+    /// When busy nodes last refused a segment again.
+    overloaded_at: Option<Instant>,
 }
 
 impl PlacementRun {
@@ -64,6 +72,18 @@ impl PlacementRun {
     /// After a failed attempt, which must not be repeated on the same owners.
     pub fn end_run(&mut self) {
         self.group = None;
+    }
+
+    /// After busy nodes have refused a segment's attempt number `attempt_count`. While all groups are busy
+    /// the run continues, because each further one would cost them another sync (journal/overload.md).
+    pub fn record_busy_nodes(&mut self, attempt_count: u32, now: Instant) {
+        let is_overloaded = (self.overloaded_at).is_some_and(|time| now - time < OVERLOAD_DURATION);
+        if !is_overloaded || attempt_count >= MAX_BUSY_ATTEMPT_COUNT {
+            self.end_run();
+        }
+        if attempt_count > 1 {
+            self.overloaded_at = Some(now);
+        }
     }
 }
 
@@ -107,6 +127,29 @@ mod tests {
         assert_eq!(list_run_lengths(&mut run, 76_000, 2000), [1; 2000]);
         run.set_max_size(256 << 10);
         assert_eq!(list_run_lengths(&mut run, 76_000, 7), [3, 3, 1]);
+    }
+
+    #[test]
+    fn busy_nodes_end_a_run_unless_all_groups_are_busy() {
+        let (mut run, start) = (PlacementRun::default(), Instant::now());
+        run.set_max_size(u64::MAX);
+        for (second, attempt_count, ends_run) in [
+            (0, 1, true),
+            (0, 2, true),
+            (1, 1, false),
+            (2, 2, false),
+            (3, 3, true),
+            (7, 1, false),
+            (8, 1, true),
+        ] {
+            run.record_segment(GroupId(0), 1000);
+            run.record_busy_nodes(attempt_count, start + Duration::from_secs(second));
+            assert_eq!(
+                run.get_preferred_group(1000).is_none(),
+                ends_run,
+                "second={second}"
+            );
+        }
     }
 
     #[test]

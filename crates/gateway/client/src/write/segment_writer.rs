@@ -303,7 +303,12 @@ async fn check_retry(client: &Client, attempt_count: &mut u32, error: ClientErro
     }
     tracing::debug!(%error, "writing the segment again under a new ID");
     client.0.metrics.segment_retries.inc();
-    client.0.placement_run.lock().end_run();
+    if is_busy {
+        let mut run = client.0.placement_run.lock();
+        run.record_busy_nodes(*attempt_count, Instant::now());
+    } else {
+        client.0.placement_run.lock().end_run();
+    }
     *attempt_count += 1;
     Ok(())
 }

@@ -15,11 +15,15 @@ const QUEUE_LIMITS: QueueLimits = QueueLimits {
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The buffers of one transfer.
 const TRANSFER_MEMORY_SIZE: usize = 512 << 10;
+/// A waiting upload of the lowest priority needs this part of the memory to spare. A fast node fills
+/// its memory before its queue is old, and must then refuse the same uploads as the other nodes.
+const PRIORITY_MARGIN_DIVISOR: usize = 4;
 
 /// The queue and the memory of one kind of transfer.
 pub(super) struct TransferQueue {
     queue: FairQueue,
     memory: MemoryPool,
+    max_priority_margin: usize,
 }
 
 pub(super) struct TransferPermit {
@@ -32,11 +36,12 @@ impl TransferQueue {
         Self {
             queue: FairQueue::new(QUEUE_LIMITS),
             memory: MemoryPool::new(memory_bytes, 4),
+            max_priority_margin: memory_bytes / PRIORITY_MARGIN_DIVISOR,
         }
     }
 
     pub async fn admit_read(&self, caller: Identity) -> Result<TransferPermit, NodeFailure> {
-        self.admit_transfer(caller, 0, 0).await
+        self.admit_transfer(caller, 0, 0, 0).await
     }
 
     /// `open_count` is the number of uploads that the caller attributes to the same access key.
@@ -49,17 +54,21 @@ impl TransferQueue {
         closure: impl Future<Output = ()>,
     ) -> Result<Option<TransferPermit>, NodeFailure> {
         let priority = compute_upload_priority(segment);
+        let margin =
+            self.max_priority_margin / usize::from(u8::MAX) * usize::from(u8::MAX - priority);
         tokio::select! {
             biased;
-            result = self.admit_transfer(caller, priority, open_count) => result.map(Some),
+            result = self.admit_transfer(caller, priority, margin, open_count) => result.map(Some),
             () = closure => Ok(None),
         }
     }
 
+    /// A transfer that has to wait is refused unless `margin` more bytes could be reserved.
     async fn admit_transfer(
         &self,
         caller: Identity,
         priority: u8,
+        margin: usize,
         open_count: u32,
     ) -> Result<TransferPermit, NodeFailure> {
         let (tenant, key_usage) = (
@@ -74,6 +83,9 @@ impl TransferQueue {
             .queue
             .try_admit_with_priority(&tenant, priority, Instant::now());
         let queue_permit = queue_permit.map_err(|_| NodeFailure::Busy)?;
+        if !queue_permit.has_started() && self.memory.try_reserve(&tenant, margin).is_err() {
+            return Err(NodeFailure::Busy);
+        }
         let start = timeout(QUEUE_TIMEOUT, queue_permit.wait_for_start());
         start.await.map_err(|_| NodeFailure::Busy)?;
         Ok(TransferPermit {
@@ -154,6 +166,30 @@ mod tests {
         let (shorter, longer) = (list_refusals(500).await, list_refusals(524).await);
         assert!((450..500).contains(&shorter.len()), "{}", shorter.len());
         assert!((500..550).contains(&longer.len()), "{}", longer.len());
+        assert!(shorter.iter().all(|counter| longer.contains(counter)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn young_queue_that_fills_the_memory_refuses_by_priority() {
+        let queue = TransferQueue::new(1 << 30);
+        let _running = fill_queue(&queue, 0);
+        let mut waiting = Vec::new();
+        let mut list_refusals = |waiting_count| {
+            for counter in (0..).filter(|&it| compute_upload_priority(build_segment_id(it)) > 250) {
+                if waiting.len() == waiting_count {
+                    break;
+                }
+                waiting.push(start_upload(&queue, counter));
+                assert!(waiting.last_mut().unwrap().now_or_never().is_none());
+            }
+            let is_refused =
+                |&counter: &u32| start_upload(&queue, counter).now_or_never().is_some();
+            Vec::from_iter((0..1000).filter(is_refused))
+        };
+        assert_eq!(list_refusals(800), [0_u32; 0]);
+        let (shorter, longer) = (list_refusals(1100), list_refusals(1150));
+        assert!((400..500).contains(&shorter.len()), "{}", shorter.len());
+        assert!((500..600).contains(&longer.len()), "{}", longer.len());
         assert!(shorter.iter().all(|counter| longer.contains(counter)));
     }
 
