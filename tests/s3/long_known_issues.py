@@ -11,7 +11,6 @@ import socket
 import struct
 import subprocess
 import time
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -249,28 +248,6 @@ def test_sealed_bucket_is_listed_during_a_recursive_deletion():
             response = raw.send_signed("GET", target)
         assert b"2026/" in response.body, response.body
         check_outcome(b"2019/" in response.body, f"no listing during the deletion: {response.body[-300:]}")
-
-
-def test_full_node_does_not_fetch_its_backlog():
-    with start_cluster(*TWO_THREADS) as cluster:
-        target, *helpers = cluster.list_processes(role="node")
-
-        def sum_sent_bytes():
-            texts = [urllib.request.urlopen(helper["metrics_url"], timeout=30).read().decode() for helper in helpers]
-            return sum(float(re.search(r"(?m)^coravel_repair_helper_sent_bytes_total (\S+)", it)[1]) for it in texts)
-
-        cluster.stop_process(target, signal.SIGTERM)
-        put_objects(cluster, cluster.create_bucket(), map(str, range(100)), os.urandom(4 * MIB))
-        add_setting(target, "node", f"capacity_bytes = {MIB}")
-        add_setting(target, "node.repair", f"max_bytes_per_second = {MIB}")
-        cluster.spawn_process(target)
-        wait_until(lambda: cluster.get_status()["repair_blocking_nodes"], "a full node", 90)
-        time.sleep(20)  # Excludes the first attempts.
-        start_bytes, started_at = sum_sent_bytes(), time.monotonic()
-        time.sleep(40)
-        # A chain has four links.
-        bytes_per_second = (sum_sent_bytes() - start_bytes) / 4 / (time.monotonic() - started_at)
-        check_outcome(bytes_per_second < 2 * MIB, f"bytes_per_second={bytes_per_second:.0f} on each link")
 
 
 def test_catalog_survives_an_inbound_block_of_two_replicas():

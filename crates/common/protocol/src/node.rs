@@ -313,6 +313,9 @@ pub enum BatchNotice {
     /// No data follows.
     #[n(2)]
     BatchFailed(#[n(0)] NodeFailure),
+    /// From feature level 10. The callee waits for its predecessor, which has not timed out.
+    #[n(3)]
+    Waiting,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

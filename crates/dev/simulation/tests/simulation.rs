@@ -27,6 +27,16 @@ fn measurement_replays_and_is_bounded_by_its_links() {
     assert_eq!(figures["failed_read_count"], 0);
 }
 
+/// The first message of each batch takes longer than `stall_timeout` to cross its chain.
+#[test]
+fn repair_on_slow_links_does_not_time_out() {
+    let figures = run_for_report(
+        "measure rebuild --node-mbit 1 --nodes-per-operator 1 --gateways 1 --groups 8 --objects 24 --object-size 1000000 --read-rate 0",
+    );
+    let rate = figures["rebuild_mb_per_second"].as_f64().unwrap();
+    assert!(rate > 0.04, "{rate} MB/s on links of 0.125 MB/s");
+}
+
 #[test]
 fn seeds_pass_and_replay() {
     let reports = std::thread::scope(|scope| {

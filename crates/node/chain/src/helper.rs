@@ -15,7 +15,7 @@ use coravel_protocol::node::{
 };
 use coravel_runtime::Buffer;
 use coravel_transport::{Stream, TransportError};
-use coravel_types::{ClusterMap, Identity, ProjectionDigests};
+use coravel_types::{ClusterMap, FeatureLevel, Identity, ProjectionDigests};
 use std::mem::take;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -291,6 +291,7 @@ impl Pipeline<'_> {
                 Input::Blocks(message) => self.process_message(message).await?,
                 Input::ItemFailed { item_index, .. } if item_index < self.finished_count => {}
                 Input::ItemFailed { fault, .. } => self.fail_item(fault.into()).await?,
+                Input::Waiting => self.report_waiting().await?,
             }
         }
         Ok(())
@@ -354,6 +355,21 @@ impl Pipeline<'_> {
         self.context.metrics.sent_bytes.inc_by(size);
         self.load.record_sent_bytes(size);
         Ok(())
+    }
+
+    /// A caller of release 0.9 cannot decode the notice.
+    async fn report_waiting(&mut self) -> Result<(), ServeError> {
+        let level = self
+            .context
+            .nodes
+            .get_view()
+            .get_map()
+            .membership
+            .feature_level;
+        if level < FeatureLevel::GUARDED_ERASURE {
+            return Ok(());
+        }
+        self.source.run_send(self.output.report_waiting()).await
     }
 
     async fn fail_item(&mut self, failure: NodeFailure) -> Result<(), ServeError> {

@@ -4,17 +4,17 @@ use crate::batch::AttributedFault;
 use crate::chain::ChainContext;
 use crate::layout::{BatchCursor, BatchSizes, Fragment};
 use crate::plan::CertifiedPlan;
+use crate::stall_timer::{StallTimer, StepResult};
 use coravel_protocol::node::{
     BatchNotice, BatchRequest, DelayReport, HelperFault, NodeFailure, NodeRequest,
 };
 use coravel_rpc::{NodeError, receive_reply};
 use coravel_runtime::Buffer;
-use coravel_transport::{AbortReason, Stream, StreamOptions, TransportError};
-use coravel_types::{NodeId, ProjectionDigests, Slot, WorkClass};
-use std::pin::Pin;
+use coravel_transport::{AbortReason, Endpoint, Stream, StreamOptions, TransportError};
+use coravel_types::{Identity, NodeId, ProjectionDigests, Slot, WorkClass};
 use std::time::Duration;
-use tokio::time::{Instant, Sleep, sleep};
 
+const STALL_REASON: &str = "the sender has stalled";
 const MIN_WINDOW_SIZE: u32 = 8 << 10;
 /// A smaller batch shares a connection.
 const MIN_BULK_SIZE: usize = 256 << 10;
@@ -95,6 +95,8 @@ pub(crate) enum Input {
         item_index: usize,
         fault: AttributedFault,
     },
+    /// The next message is late, and the link has not timed out.
+    Waiting,
 }
 
 pub(crate) struct DataMessage {
@@ -110,24 +112,13 @@ pub(crate) struct LinkOptions {
     pub window_size: u32,
 }
 
-/// Fails a step that takes too long. Moving one timer costs less than registering one per step.
-struct StallTimer {
+/// Fails a step of the request or the reply that takes longer than `timeout`.
+async fn run_with_timeout<T>(
     timeout: Duration,
-    sleep: Pin<Box<Sleep>>,
-}
-
-impl StallTimer {
-    async fn run_step<T>(
-        &mut self,
-        step: impl Future<Output = Result<T, NodeError>>,
-    ) -> Result<T, NodeError> {
-        self.sleep.as_mut().reset(Instant::now() + self.timeout);
-        tokio::select! {
-            biased;
-            result = step => result,
-            () = &mut self.sleep => Err(report_violation("the sender has stalled")),
-        }
-    }
+    step: impl Future<Output = Result<T, NodeError>>,
+) -> Result<T, NodeError> {
+    let result = tokio::time::timeout(timeout, step).await;
+    result.unwrap_or_else(|_| Err(report_violation(STALL_REASON)))
 }
 
 fn report_violation(reason: &str) -> NodeError {
@@ -137,6 +128,8 @@ fn report_violation(reason: &str) -> NodeError {
 }
 
 pub(crate) struct InboundLink<'a> {
+    endpoint: &'a Endpoint,
+    timeout: Duration,
     timer: StallTimer,
     receiver: Receiver<'a>,
 }
@@ -145,6 +138,10 @@ struct Receiver<'a> {
     sender: Sender<'a>,
     stream: Stream,
     has_reply: bool,
+    /// Whether an empty message has announced a notice that has not been received.
+    expects_notice: bool,
+    /// For the next data message.
+    digests: Vec<ProjectionDigests>,
     max_message_size: usize,
     cursor: BatchCursor<'a>,
 }
@@ -152,7 +149,7 @@ struct Receiver<'a> {
 impl<'a> InboundLink<'a> {
     /// Sends `request`, and does not wait for the reply.
     pub async fn open_link(
-        context: &ChainContext,
+        context: &'a ChainContext,
         sender: Sender<'a>,
         request: &'a BatchRequest,
         options: LinkOptions,
@@ -160,10 +157,6 @@ impl<'a> InboundLink<'a> {
         // The party next to a stalled helper times out first, so the others learn its name.
         let factor = 1.0 + sender.earlier_helpers.len() as f32 / 8.0;
         let timeout = context.config.stall_timeout.mul_f32(factor);
-        let mut timer = StallTimer {
-            timeout,
-            sleep: Box::pin(sleep(timeout)),
-        };
         let message = NodeRequest::RepairBatch(Box::new(request.clone()));
         let sizes = BatchSizes::new(request, sender.target_slot);
         let stream_options = StreamOptions {
@@ -176,15 +169,22 @@ impl<'a> InboundLink<'a> {
         let send = context
             .nodes
             .send_request(sender.node, sender.slot, &message, stream_options);
-        let stream = timer.run_step(send).await;
+        let stream = run_with_timeout(timeout, send).await;
         let receiver = Receiver {
             stream: stream.map_err(|error| sender.attribute_error(error))?,
             has_reply: false,
+            expects_notice: false,
+            digests: Vec::new(),
             max_message_size: sizes.max_message_size,
             cursor: BatchCursor::new(&request.items, sender.target_slot),
             sender,
         };
-        Ok(Self { timer, receiver })
+        Ok(Self {
+            endpoint: context.nodes.get_view().get_endpoint(),
+            timeout,
+            timer: StallTimer::new(timeout),
+            receiver,
+        })
     }
 
     pub fn is_complete(&self) -> bool {
@@ -204,7 +204,7 @@ impl<'a> InboundLink<'a> {
     /// Waits for the reply. Returns the unverified reports of the last helpers up to the sender.
     pub async fn receive_reports(&mut self) -> Result<Vec<DelayReport>, AttributedFault> {
         let receiver = &mut self.receiver;
-        let result = self.timer.run_step(receiver.receive_reply()).await;
+        let result = run_with_timeout(self.timeout, receiver.receive_reply()).await;
         result.map_err(|error| receiver.sender.attribute_error(error))
     }
 
@@ -212,7 +212,27 @@ impl<'a> InboundLink<'a> {
     /// blocks, is an error.
     pub async fn receive_input(&mut self) -> Result<Input, AttributedFault> {
         let receiver = &mut self.receiver;
-        let result = self.timer.run_step(receiver.receive_input()).await;
+        let peer = Identity::Node(receiver.sender.node);
+        let find_progress = |time| self.endpoint.has_large_input_since(peer, time);
+        let result = loop {
+            match self
+                .timer
+                .run_step(receiver.receive_input(), find_progress)
+                .await
+            {
+                // Only a sender with a predecessor can wait for one.
+                StepResult::Done(Ok(Input::Waiting))
+                    if !receiver.sender.earlier_helpers.is_empty() =>
+                {
+                    self.timer.record_progress()
+                }
+                StepResult::Done(Ok(Input::Waiting)) => {}
+                StepResult::Done(result) => break result,
+                StepResult::Waiting => return Ok(Input::Waiting),
+                StepResult::Stalled => break Err(report_violation(STALL_REASON)),
+            }
+        };
+        self.timer.end_wait();
         result.map_err(|error| receiver.sender.attribute_error(error))
     }
 }
@@ -227,12 +247,24 @@ impl Receiver<'_> {
         Ok(reports)
     }
 
+    /// Cancel-safe. `Input::Waiting` is the sender's notice.
     async fn receive_input(&mut self) -> Result<Input, NodeError> {
-        let mut digests = Vec::new();
         if !self.has_reply {
             self.receive_reply().await?;
         }
         loop {
+            if self.expects_notice {
+                let notice = self.stream.receive_message().await?;
+                self.expects_notice = false;
+                match notice {
+                    BatchNotice::Digests(values) => self.digests = values,
+                    BatchNotice::ItemFailed(failure) => {
+                        return Ok(self.fail_item(self.sender.attribute_error(failure.into())));
+                    }
+                    BatchNotice::BatchFailed(failure) => return Err(failure.into()),
+                    BatchNotice::Waiting => return Ok(Input::Waiting),
+                }
+            }
             let blocks = self.stream.receive_bytes().await?;
             let blocks = blocks.ok_or_else(|| report_violation("the stream ended early"))?;
             if blocks.len() > self.max_message_size {
@@ -248,21 +280,16 @@ impl Receiver<'_> {
                 return Ok(Input::Blocks(DataMessage {
                     blocks,
                     fragments,
-                    digests,
+                    digests: std::mem::take(&mut self.digests),
                 }));
             }
-            match self.stream.receive_message().await? {
-                BatchNotice::Digests(values) => digests = values,
-                BatchNotice::ItemFailed(failure) => {
-                    return Ok(self.fail_item(self.sender.attribute_error(failure.into())));
-                }
-                BatchNotice::BatchFailed(failure) => return Err(failure.into()),
-            }
+            self.expects_notice = true;
         }
     }
 
     fn fail_item(&mut self, fault: AttributedFault) -> Input {
         let item_index = self.cursor.get_item_index();
+        self.digests.clear();
         self.cursor.skip_to_item(item_index + 1);
         Input::ItemFailed { item_index, fault }
     }

@@ -27,6 +27,7 @@ mod outbound;
 mod own_blocks;
 mod plan;
 mod rate_limiter;
+mod stall_timer;
 mod target;
 
 pub use batch::{

@@ -47,6 +47,11 @@ impl OutboundLink {
         self.send_notice(BatchNotice::ItemFailed(failure)).await
     }
 
+    /// Keeps the caller from timing out.
+    pub async fn report_waiting(&mut self) -> Result<(), TransportError> {
+        self.send_notice(BatchNotice::Waiting).await
+    }
+
     pub async fn fail_batch(&mut self, failure: NodeFailure) -> Result<(), TransportError> {
         if !std::mem::replace(&mut self.has_replied, true) {
             return self

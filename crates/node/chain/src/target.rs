@@ -167,6 +167,7 @@ impl Attempt {
                 digests,
             } = match link.receive_input().await.map_err(BatchError::Source)? {
                 Input::Blocks(message) => message,
+                Input::Waiting => continue,
                 Input::ItemFailed { item_index, fault } => {
                     current = None;
                     if item_index == results.events.len() + results.records.len() {

@@ -136,6 +136,7 @@ impl BatchTask {
             ids.filter(|id| !missing.contains(id))
                 .for_each(|id| self.finish_item(id, 0, Ok(())));
         }
+        let missing = self.fail_unstorable_segments(host, missing);
         let Some(first) = missing.first() else {
             return Ok(());
         };
@@ -181,6 +182,30 @@ impl BatchTask {
             }
         }
         Ok(())
+    }
+
+    /// Returns those of `segments` that the disk has space for. The helpers would read and send the
+    /// others before the target could discard them.
+    fn fail_unstorable_segments(
+        &self,
+        host: &impl RepairHost,
+        segments: Vec<LiveSegment>,
+    ) -> Vec<LiveSegment> {
+        if host.has_space(self.plan.slot, &segments) {
+            return segments;
+        }
+        let mut storable = Vec::new();
+        for segment in segments {
+            storable.push(segment);
+            if !host.has_space(self.plan.slot, &storable) {
+                storable.pop();
+                self.context
+                    .metrics
+                    .count_attempts(get_outcome_label(AttemptFailure::Local), 1);
+                self.finish_item(segment.descriptor.id, 0, Err(AttemptFailure::Local));
+            }
+        }
+        storable
     }
 
     /// `outcome` is `None` if a repair by stripes found no source for one of them.

@@ -39,6 +39,9 @@ pub trait RepairHost: Send + Sync + 'static {
         class: WorkClass,
     ) -> impl Future<Output = Result<Vec<LiveSegment>, StoreError>> + Send;
 
+    /// Returns whether the disk has space for the projections of `segments`, all of one group.
+    fn has_space(&self, slot: Slot, segments: &[LiveSegment]) -> bool;
+
     fn record_outcome(&self, segment: SegmentId, outcome: RepairOutcome);
 
     /// Names the groups whose segments are to be added ahead of those of other groups.

@@ -315,6 +315,15 @@ impl RepairHost for NodeContext {
         find_missing(&self.store.with_class(class), slot, segments).await
     }
 
+    fn has_space(&self, slot: Slot, segments: &[LiveSegment]) -> bool {
+        let headers = segments
+            .iter()
+            .map(|segment| segment.descriptor.to_header(slot));
+        self.store
+            .check_record_space(&Vec::from_iter(headers))
+            .is_ok()
+    }
+
     fn set_urgent_groups(&self, groups: BTreeSet<GroupId>) {
         self.update_planner(|planner| planner.set_urgent_groups(groups));
     }

@@ -103,9 +103,20 @@ impl ProjectionStore {
 
     /// Allocates the memory of a projection. Fails if the disk cannot store it.
     pub fn create_record(&self, header: ProjectionHeader) -> Result<RecordBuffer, StoreError> {
-        let size = get_record_size(format::get_payload_size(header));
-        self.check_repair_space(header.segment.group, [(header.segment, size)])?;
+        self.check_record_space(&[header])?;
         Ok(RecordBuffer::new(header))
+    }
+
+    /// Fails if `append_batch` would lack the space for `headers`, which are of one group.
+    pub fn check_record_space(&self, headers: &[ProjectionHeader]) -> Result<(), StoreError> {
+        let Some(first) = headers.first() else {
+            return Ok(());
+        };
+        let get_size = |&header| get_record_size(format::get_payload_size(header));
+        let records = headers
+            .iter()
+            .map(|header| (header.segment, get_size(header)));
+        self.check_repair_space(first.segment.group, records)
     }
 
     /// Makes `records` durable, then visible, in place of any stored copies. They are adjacent on

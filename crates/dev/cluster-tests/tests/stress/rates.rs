@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use anyhow::{Context, Result, ensure};
-use coravel_cluster_tests::{TestCluster, TestOptions};
+use coravel_cluster_tests::{TestCluster, TestOptions, generate_content};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::sync::Arc;
 use std::time::Instant;
@@ -141,5 +141,38 @@ async fn rebuild_omits_an_operator_that_has_capped_its_help() -> Result<()> {
     cluster
         .verify_objects(&(0..OBJECT_COUNT).map(format_key).collect::<Vec<_>>())
         .await?;
+    cluster.finish()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn full_target_fetches_nothing_until_it_has_space() -> Result<()> {
+    const OBJECT_COUNT: usize = 8;
+    const CAPACITY_KEY: &str = "node.capacity_bytes";
+    let mut cluster = TestCluster::start(&build_options()).await?;
+    let targets = cluster.list_node_names(OLD_OPERATOR)?;
+    cluster.stop_processes(&targets)?;
+    run_requests(0..OBJECT_COUNT, async |index| {
+        let content = generate_content(index as u64, OBJECT_SIZE);
+        Ok(cluster.s3[0]
+            .put_object(&format_key(index), content)
+            .await
+            .map(drop)?)
+    })
+    .await?;
+    cluster.set_config_value(&targets[0], CAPACITY_KEY, OBJECT_SIZE as i64 / 4)?;
+    cluster.start_processes(&targets)?;
+    let metric = "repair_attempts_total{outcome=\"local_error\"";
+    wait_for_metric(&cluster, &targets, metric, |count| {
+        count >= 2 * OBJECT_COUNT
+    })
+    .await?;
+    for operator in ["op0", "op1", "op2", "op3", "op4"] {
+        let sent_bytes = read_helper_bytes(&cluster, operator).await?;
+        ensure!(sent_bytes == 0, "{operator} has sent {sent_bytes} bytes");
+    }
+    cluster.stop_processes(&targets)?;
+    cluster.set_config_value(&targets[0], CAPACITY_KEY, 1_i64 << 30)?;
+    cluster.start_and_wait(&targets).await?;
+    cluster.wait_until_repaired().await?;
     cluster.finish()
 }

@@ -101,9 +101,6 @@ impl Scheduler {
         batch.max_idle_duration = batch.max_idle_duration.max(idle_duration);
         if idle_duration >= self.config.stall_timeout / 2 {
             (self.demoted_batch_limit, self.demoted_limit_increment) = (1, 1);
-            if batch.class == WorkClass::PriorityRepair {
-                self.rate_lag.record_stall();
-            }
         }
         if batch.class == WorkClass::PriorityRepair && sample.size > 0 {
             self.rate_lag.record_priority_progress(now);
@@ -335,6 +332,9 @@ impl Scheduler {
                 }
                 _ => None,
             };
+            if stalled_node.is_some() && batch.class == WorkClass::PriorityRepair {
+                self.rate_lag.record_stall();
+            }
             for segment in batch.segments {
                 if let Some(entry) = self.queue.get_segment_mut(segment) {
                     entry.history.has_timed_out |= stalled_node.is_some();

@@ -15,7 +15,8 @@ use tokio::time::Instant;
 pub const MIN_REQUIRED_BYTES_PER_SECOND: u64 = 5_000_000;
 /// A target that has been ahead lags only after this long without progress.
 const MAX_LEAD: Duration = Duration::from_secs(2);
-/// A longer lag is made up by a higher required rate, and not by a burst.
+/// Bounds the priority batches for `MIN_REQUIRED_BYTES_PER_SECOND`, which may be out of reach. Only a
+/// lag behind the deadline gives priority to all batches.
 const MAX_LAG: Duration = Duration::from_secs(5);
 /// A running batch is restarted with priority only if no batch has started for this long.
 const PROMOTION_INTERVAL: Duration = Duration::from_secs(1);
@@ -24,9 +25,8 @@ const MAX_REMAINING_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct RateLag {
-    bytes_per_second: f64,
-    /// Negative while the target is ahead.
-    size: f64,
+    /// Bytes behind the required rate, and behind the deadline's own. Negative while ahead.
+    sizes: [f64; 2],
     updated_at: Option<Instant>,
     /// The last start of a batch, or its restart with priority.
     last_start_at: Option<Instant>,
@@ -37,18 +37,18 @@ pub(super) struct RateLag {
 
 impl RateLag {
     pub fn record_received_bytes(&mut self, size: u64) {
-        self.size -= size as f64;
+        self.sizes = self.sizes.map(|lag| lag - size as f64);
     }
 
     pub fn record_discarded_bytes(&mut self, size: u64) {
-        self.size += size as f64;
+        self.sizes = self.sizes.map(|lag| lag + size as f64);
     }
 
     pub fn record_start(&mut self, now: Instant) {
         self.last_start_at = Some(now);
     }
 
-    /// A priority batch has waited for half of `stall_timeout`.
+    /// A priority batch has timed out.
     pub fn record_stall(&mut self) {
         self.max_batch_count = Some(1);
     }
@@ -59,12 +59,17 @@ impl RateLag {
     }
 
     /// The lag grows while `is_waiting` for shared resources, and shrinks otherwise.
-    fn advance_time(&mut self, is_waiting: bool, now: Instant) {
-        let to_size = |duration: Duration| duration.as_secs_f64() * self.bytes_per_second;
-        let elapsed = self.updated_at.replace(now);
-        let change = to_size(elapsed.map_or(MAX_LEAD, |time| now - time));
-        let size = self.size + if is_waiting { change } else { -change };
-        self.size = size.clamp(-to_size(MAX_LEAD), to_size(MAX_LAG));
+    /// `limits` has the bytes per second and the greatest value of each of `sizes`.
+    fn advance_time(&mut self, limits: [(f64, f64); 2], is_waiting: bool, now: Instant) {
+        let elapsed = self
+            .updated_at
+            .replace(now)
+            .map_or(MAX_LEAD, |time| now - time);
+        let seconds = elapsed.as_secs_f64() * if is_waiting { 1.0 } else { -1.0 };
+        let min_size = -MAX_LEAD.as_secs_f64() * limits[0].0;
+        for (size, (rate, max_size)) in self.sizes.iter_mut().zip(limits) {
+            *size = (*size + seconds * rate).clamp(min_size, max_size);
+        }
     }
 
     pub fn record_priority_progress(&mut self, now: Instant) {
@@ -80,7 +85,7 @@ impl RateLag {
 
     fn compute_priority_batch_count(&self) -> usize {
         // Progress is known only in whole messages.
-        let size = self.size - MAX_DATA_MESSAGE_SIZE as f64;
+        let size = self.sizes[0].max(self.sizes[1]) - MAX_DATA_MESSAGE_SIZE as f64;
         let count = (size / MAX_SCHEDULED_SIZE as f64).ceil() as usize;
         count.min(self.max_batch_count.unwrap_or(usize::MAX))
     }
@@ -102,9 +107,15 @@ impl Scheduler {
     }
 
     pub(super) fn update_rate_lag(&mut self, now: Instant) {
-        self.rate_lag.bytes_per_second = self.get_required_rate() as f64;
+        let required_rate = self.get_required_rate() as f64;
+        let deadline_rate = required_rate.min(self.deadline_bytes_per_second as f64);
+        let max_size = u64::from(self.config.max_in_flight.get()) * MAX_SCHEDULED_SIZE;
+        let limits = [
+            (required_rate, MAX_LAG.as_secs_f64() * required_rate),
+            (deadline_rate, max_size as f64),
+        ];
         let is_waiting = self.batches.is_running_unthrottled();
-        self.rate_lag.advance_time(is_waiting, now);
+        self.rate_lag.advance_time(limits, is_waiting, now);
     }
 
     pub(super) fn needs_priority_batch(&self) -> bool {

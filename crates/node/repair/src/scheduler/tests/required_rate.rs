@@ -84,3 +84,22 @@ fn priority_batches_keep_the_rate_limit() {
     assert_eq!(count_priority_plans(&model), 1);
     assert!(model.plans.iter().all(|plan| plan.is_rate_limited));
 }
+
+#[test]
+fn only_a_lag_behind_the_deadline_gives_priority_to_all_batches() {
+    for (deadline_rate, expected_count) in [(0, 3), (3_000_000, 16)] {
+        let mut model = build_model(0);
+        model.is_saturated = true;
+        model.set_behavior(&[TARGET], Behavior::Serving(1e6));
+        model.scheduler.set_deadline_rate(deadline_rate);
+        model.add_segments(1000, LARGE_SIZE, GROUP_COUNT);
+        model.run_for(150.0);
+        let plans = model.list_running_plans();
+        let plans = plans.filter(|plan| plan.class == WorkClass::PriorityRepair);
+        assert_eq!(
+            plans.count(),
+            expected_count,
+            "deadline_rate={deadline_rate}"
+        );
+    }
+}
