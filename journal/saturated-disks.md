@@ -7,26 +7,29 @@ And a repair that was behind its deadline had no more than 3% of a disk that rea
 
 ## The disk
 
-Twelve nodes share one virtio disk with ext4, on 32 otherwise idle vCPUs. These figures are from threads that use direct I/O, without Coravel, on two hosts.
+Twelve nodes share one virtio disk with ext4, on 32 otherwise idle vCPUs. These figures are from threads that use direct I/O, without Coravel, in four sandboxes.
 
 | | MB/s |
 |---|---|
-| Reads of 2 or 4 MiB into huge pages | 4,600 to 5,700 |
-| Reads of 1.25 MiB into 4 KiB pages | 2,300 to 2,400, at any depth |
-| Writes, for the first 8 to 10 GB after a pause | 2,400 to 4,800 |
+| Reads of 1.25 to 4 MiB into huge pages | 3,800 to 5,900 |
+| The same into 4 KiB pages | 2,100 to 2,600, at any depth |
+| Loads into the page cache | 2,700 to 3,100 |
+| Requests of 4 KiB | 22,000 to 31,000 a second |
+| Repair's mix: four reads and an append of 1.25 MiB, ten threads, buffers that exceed the CPU's cache | 3,700 and 4,400 |
+| Writes, for the first 8 to 10 GB after a pause | 2,400 to 5,900 |
 | **Writes after that**, at any depth, synced or not | **430 to 470** |
 
 The device serves one request at a time in order of arrival, and a slow write holds every read behind it: beside eight writers, a read of 4 MiB takes 82 ms in place of 1.4.
 The host's write cache probably fills, which the guest cannot observe.
 
-**That is the cause of the slow runs.** The uploads alone write 340 MB/s, which is 8% of the fast disk and 74% of the slow one. A restored byte needs four reads and a write. Calculated, with reads at 5,000 MB/s:
+**That is the cause of the slow runs.** The uploads alone write 340 MB/s, which is 8% of the fast disk and 74% of the slow one. A restored byte needs four reads and a write. Calculated, at 4,100 MB/s for everything but slow writes:
 
-| Load | Writes at | Reads and uploads take | Left for repair, MB/s |
+| Load | Writes | Reads and uploads take | Left for repair, MB/s |
 |---|---|---|---|
-| A quarter: 600 MB/s of reads miss the cache | 4,500 | 20% | 790 |
-| | 460 | 86% | 47 |
-| An eighth: 470 MB/s of reads, and 170 of writes | 4,500 | 13% | 850 |
-| | 460 | 46% | 180 |
+| A quarter: 600 MB/s of reads miss the cache | Fast | 23% | 630 |
+| | Slow | 89% | 36 |
+| An eighth: 470 MB/s of reads, and 170 of writes | Fast | 16% | 690 |
+| | Slow | 48% | 160 |
 
 A run restores between these limits, depending on when the host's cache fills. In every slow second that we sampled the device had requests throughout, and repair yielded as designed.
 For a few seconds at a time the host was slower still, at 270 to 600 MB/s for reads and writes together. No scheduler in the guest keeps reads fast then.
@@ -56,16 +59,52 @@ Uploads that start because their fifth is due ignore it, since one upload behind
 | Hard disk | 254 | 76 | 108 | 107 |
 | SATA SSD | 66 | 33 | 482 | 477 |
 | 150 IOPS | 59 | 42 | 325 | 312 |
+| 150 IOPS, shared by two nodes | 119 | 58 | 321 | **230** |
+| 150 IOPS, shared by four nodes | 231 | 58 | 319 | **128** |
 | Twelve nodes with one writer each, on a disk that slows to 500 MB/s | 88 | 36 | 635 | 629 |
+
+The loss on shared volumes comes from splitting writes, because that model charges one request for any size. A real device charges a write of 4 MiB four times, unless `max_sectors_kb` exceeds its usual 1,280.
 
 On the real disk, in the seconds in which slow writes saturated it, a read spent 64 to 94 ms in the device without the window and 24 to 43 with it, at the same rate of writes (three runs each, without repair).
 With fast writes nothing changed: 443, 436 and 415 MB/s restored without it, and 451 and 476 with it. The third run with it met the slow state, and restored 104.
 The simulated rebuild on hard disks gave 124 MB/s against 125, and with four times the uploads 115 against 118 (one seed).
 
-Not built:
+A window of a fixed 20 ms was not built. A network volume whose every write takes 30 ms would be confined to one at a time, although it serves many in parallel.
 
-- A window of a fixed 20 ms. A network volume whose every write takes 30 ms would be confined to one at a time, although it serves many in parallel.
-- Parts below 1.25 MiB. They would shorten the queue of twelve nodes further, but a shared volume with an IOPS limit would lose most of its rate.
+These runs have 130 objects and a quarter of the load, and start in the slow state. They alternate, but the host leaves that state at a different time in each, so the rates say little.
+
+| | Read p99, ms | Upload p99, s | Restored, MB/s |
+|---|---|---|---|
+| Without the window and the pacer's fix | 687, 367, 515 | 3.2, 1.0, 2.0 | 165, 379, 389 |
+| **With both** | 302, 279, 350 | 2.0, 1.2, 4.0 | 247, 365, 168 |
+| With parts down to 256 KiB (ALTERNATIVE) | 190, 139, 8,450 | 1.4, 0.9, 20 | 400, 395, 109 |
+
+In the last run the vCPUs waited 790 s for the host's, against under 4 s in the others. One earlier run with both changes met a stall of the host, and had a read p99 of 1,551 ms.
+Small parts suit this benchmark, and we still removed them: simulated uploads fell from 107 to 98 MB/s on a hard disk, and from 128 to 48 on the volume that four nodes share.
+**So reads miss 200 ms in the slow state.** Each waits for one write of every node, about 35 ms, and a GET needs several in turn. A node with its own disk waits for one or two writes.
+
+## The cold disk
+
+130 objects, an eighth of the load, and the page cache evicted once a second. A rebuild takes 4 s and meets 53 to 66 reads.
+
+| Fast writes | Restored, MB/s | Read p50, ms | Slowest read, ms |
+|---|---|---|---|
+| **As it is** | 498, 484, 427, 441, 481 | 78 to 90 | 125 to 134 |
+| Repair requests of 4 MiB (in the same commit) | 495, 504, 518, 508 | 87 to 93 | 123 to 148 |
+| Repair requests of 2.5 MiB | 422, 490, 434 | 88 to 99 | 120 to 152 |
+| No loads into the page cache | 508, 426, 511 | 75 to 84 | 103 to 116 |
+
+Two more runs met the slow state, and gave 258 and 249 MB/s with slowest reads of 324 and 221 ms. Requests of 4 MiB gave 269 and 267 there, at a read p50 of 117 ms against 96.
+They gain about 7%, which reads would pay for, and on a hard disk a read would wait three times as long. Without loads, the warm case fell from about 440 MB/s to 395.
+
+Reads and uploads moved about 900 MB/s in those seconds, which leaves 640 for repair. **We reach 67 to 78% of that, and about 80% between the first and the last half second. The goal was 90%.**
+The device always has about nine requests. Nothing is read twice: helpers read 4.0 bytes per restored byte. The rest is estimated from the counters and the probes:
+
+| | Share of the device's time |
+|---|---|
+| About 2,200 small writes a second besides the data. The target syncs every 2 MB, because each group is new and holds three records; a real group would every 16 MiB | 7% |
+| Loads, which the eviction makes useless, at half the speed of direct reads | 3 to 5% |
+| The ends of buffers, which have 4 KiB pages | up to 4% |
 
 ## A third for priority repairs
 

@@ -45,8 +45,7 @@ pub(crate) fn get_max_request_size(class: WorkClass) -> u64 {
     match class {
         WorkClass::Read => u64::MAX,
         WorkClass::Upload => 8 * COST_UNIT_SIZE,
-        WorkClass::Repair => 4 << 20,
-        WorkClass::PriorityRepair | WorkClass::Maintenance => COST_UNIT_SIZE,
+        WorkClass::PriorityRepair | WorkClass::Repair | WorkClass::Maintenance => COST_UNIT_SIZE,
     }
 }
 

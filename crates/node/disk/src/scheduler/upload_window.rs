@@ -9,13 +9,12 @@ use std::time::Duration;
 
 /// How much longer than on the idle device a transfer may take.
 const MAX_QUEUE_TIME: Duration = Duration::from_millis(15);
-const MIN_SIZE: u64 = 256 << 10;
 const GROWTH_DIVISOR: u64 = 8;
 /// With each transfer, the least time rises by this factor, so that an outlier is forgotten.
 const MIN_TIME_DRIFT: f64 = 1.001;
 
 pub(super) struct UploadWindow {
-    /// A multiple of `COST_UNIT_SIZE` is used of it.
+    /// In bytes. Its use rounds it up to a multiple of `COST_UNIT_SIZE`.
     size: u64,
     running_size: u64,
     /// The least device time that a large transfer has taken.
@@ -36,7 +35,7 @@ impl UploadWindow {
     /// Returns how many bytes of a transfer of `size` may start, if any. Only a transfer that runs
     /// alone is split, because interleaved parts would cost a spinning disk a seek each.
     pub fn get_permitted_size(&self, size: u64) -> Option<u64> {
-        let window_size = self.size.next_multiple_of(MIN_SIZE);
+        let window_size = self.size.next_multiple_of(COST_UNIT_SIZE);
         if self.running_size == 0 {
             return Some(size.min(window_size));
         }
@@ -60,7 +59,7 @@ impl UploadWindow {
         let max_time = Duration::from_secs_f64(idle_seconds) + MAX_QUEUE_TIME;
         if device_time > max_time {
             let fitting_size = concurrent_size as f64 * max_time.div_duration_f64(device_time);
-            self.size = self.size.min(fitting_size as u64).max(MIN_SIZE);
+            self.size = self.size.min(fitting_size as u64).max(COST_UNIT_SIZE);
         } else if self.size < 2 * concurrent_size {
             // A window that is not used says nothing about a larger one.
             self.size += self.size / GROWTH_DIVISOR;

@@ -117,6 +117,8 @@ async fn read_waits_for_few_of_the_uploads_that_saturate_a_device() {
         (DeviceTiming::SPINNING_DISK, 1, 100, 98.0),
         (DeviceTiming::SATA_SSD, 1, 40, 450.0),
         (IOPS_LIMITED_VOLUME, 1, 60, 290.0),
+        (IOPS_LIMITED_VOLUME, 2, 80, 210.0),
+        (IOPS_LIMITED_VOLUME, 4, 80, 120.0),
     ] {
         let mut load = Load::new(timing, node_count);
         load.start_writers(Upload, 8, PROJECTION_SIZE);
@@ -124,7 +126,7 @@ async fn read_waits_for_few_of_the_uploads_that_saturate_a_device() {
         let upload_rate = load.get_megabytes_per_second(Upload);
         println!("{timing:?}: latency={latency:?} upload_rate={upload_rate:.0}");
         if latency.as_millis() > max_latency_ms || upload_rate < min_upload_rate {
-            failures.push(timing);
+            failures.push((timing, node_count));
         }
     }
     assert!(failures.is_empty(), "{failures:?}");
