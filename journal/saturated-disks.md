@@ -65,7 +65,7 @@ Uploads that start because their fifth is due ignore it, since one upload behind
 
 The loss on shared volumes comes from splitting writes, because that model charges one request for any size. A real device charges a write of 4 MiB four times, unless `max_sectors_kb` exceeds its usual 1,280.
 
-On the real disk, in the seconds in which slow writes saturated it, a read spent 64 to 94 ms in the device without the window and 24 to 43 with it, at the same rate of writes (three runs each, without repair).
+On the real disk, in the seconds in which slow writes saturated it, a read spent 64 to 94 ms in the device without the window and 24 to 43 with it, at the same rate of writes (three runs each, omitting stalls of the host).
 With fast writes nothing changed: 443, 436 and 415 MB/s restored without it, and 451 and 476 with it. The third run with it met the slow state, and restored 104.
 The simulated rebuild on hard disks gave 124 MB/s against 125, and with four times the uploads 115 against 118 (one seed).
 
@@ -77,7 +77,7 @@ These runs have 130 objects and a quarter of the load, and start in the slow sta
 |---|---|---|---|
 | Without the window and the pacer's fix | 687, 367, 515 | 3.2, 1.0, 2.0 | 165, 379, 389 |
 | **With both** | 302, 279, 350 | 2.0, 1.2, 4.0 | 247, 365, 168 |
-| With parts down to 256 KiB (ALTERNATIVE) | 190, 139, 8,450 | 1.4, 0.9, 20 | 400, 395, 109 |
+| With parts down to 256 KiB (ccb5de60) | 190, 139, 8,450 | 1.4, 0.9, 20 | 400, 395, 109 |
 
 In the last run the vCPUs waited 790 s for the host's, against under 4 s in the others. One earlier run with both changes met a stall of the host, and had a read p99 of 1,551 ms.
 Small parts suit this benchmark, and we still removed them: simulated uploads fell from 107 to 98 MB/s on a hard disk, and from 128 to 48 on the volume that four nodes share.
@@ -90,7 +90,7 @@ Small parts suit this benchmark, and we still removed them: simulated uploads fe
 | Fast writes | Restored, MB/s | Read p50, ms | Slowest read, ms |
 |---|---|---|---|
 | **As it is** | 498, 484, 427, 441, 481 | 78 to 90 | 125 to 134 |
-| Repair requests of 4 MiB (in the same commit) | 495, 504, 518, 508 | 87 to 93 | 123 to 148 |
+| Repair requests of 4 MiB (ccb5de60) | 495, 504, 518, 508 | 87 to 93 | 123 to 148 |
 | Repair requests of 2.5 MiB | 422, 490, 434 | 88 to 99 | 120 to 152 |
 | No loads into the page cache | 508, 426, 511 | 75 to 84 | 103 to 116 |
 
