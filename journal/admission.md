@@ -168,3 +168,43 @@ within 2 s is given up for large transfers, and a client with a shorter timeout 
 
 With this rule the same runs had no refusal of 64 or 256 GETs at once, of 128 PUTs of distinct keys, or of `s5cmd`, and the gateway's peak memory was 1.2 GB, as before.
 64 clients that overwrite the same 8 keys still got `SlowDown` for 60 of 97 PUTs. The likely cause is I11, which refuses a delayed write whose key has changed; the messages were not recorded.
+
+## Five times a gateway's read capacity
+
+The goal is 90% of the peak's goodput, and `SlowDown` within 1 s. **The second half holds with up to 1,000 connections per core, and the first was not reached.**
+These are indications: development builds, a gateway on one core, tmpfs, and a shared machine at a load average of 50 to 120, on which the capacity varied by 20%.
+
+### Large reads
+
+The queue of 25 s that serves bursts also stood under a lasting overload. It is now kept short, like that of writes, once 256 transfers have been refused without a pause of 2 s.
+A queue of 2,048 may hold only 5 s, because 25 s of smaller transfers are more than a gateway's connections.
+
+| 60 MB, open loop for 60 s, a client timeout of 20 s | Before | After |
+|---|---|---|
+| Goodput after the first 20 s | 38% | 82% |
+| Timeouts; those of requests from the last 24 s | 1,352; 399 | 168; 0 |
+| Successes of the last 24 s: p50; p99, s | 19.7; 20.0 | 1.7; 2.6 |
+| Refusals' p99, ms | 342 | 431 |
+| Recovery, s | Over 5 | 1.2 |
+
+The first seconds of an overload look like a burst, so their reads still wait for up to 25 s. The missing 18% were not profiled. The peak was measured with 8 clients, and the overload runs 32.
+256 closed-loop clients on four gateways made 593 such reads without a refusal.
+
+### Small reads
+
+A refusal cost 190 to 230 µs, and the pacer's 2,000 a second so took 40% of a core. It released them one by one, and each woke the runtime and the audit thread.
+
+| Change | Load | Goodput before; after | Refusals' p99, s |
+|---|---|---|---|
+| Refusals end in batches of 20 ms, which halved their cost | 0.3 MB, open loop, 6,000 connections | 50%; 65% | 12.3; 9.9 |
+| Both that, and a delay of up to 0.8 s beyond 500 refused reads a second | 0.3 MB, 1,000 connections that retry at once | 49%, 49%; 68%, 80%, and 56% under a profiler | 0.36; 0.87 to 1.01 |
+| The same | 4 KiB | 52%, 65%; 74%, 86% | 0.38; 0.97 to 1.01 |
+
+The first row's 6,000 connections cannot carry the offered load at the pacer's rate, so its latency is mostly the wait for a connection, and the second change has no effect there.
+A gateway of 8 cores has 1,000 connections per core by default, which the other rows stand for.
+
+**What stands in the way.** With C connections that are refused after 1 s, refusals take C times their cost. A tenth of a core then allows 100 µs at 1,000 connections, and the
+closed-loop client also reconnects after each one. The profile is flat: no function gains over 1% of the core. Every refusal has a durable audit record. With no limit on connections,
+90% at five times needs a refusal of a fortieth of a read, 7 µs at 4 KiB, which is probably less than its two system calls.
+
+Reads of a few MB are refused only after their lookup, which costs about as much as a small read. They were not measured after these changes.
