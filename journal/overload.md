@@ -23,18 +23,25 @@ A write is refused before its body, by its gateway's request queue. The leader a
 | A replica serves gateways on a runtime of their own | `listener.rs` |
 | A stalled leader hands over only to a voter that was ahead at half of the stall | `election.rs` |
 | The commit timeout grows with the quorum's disk latency | `proposals.rs` |
-| A ticket or an acknowledgement carries the age of a standing queue, the log's or the runtime's. Such a ticket gets no second sample | `service/overload.rs` |
-| On that signal, or when busy nodes refuse a segment twice, a gateway runs 70% of its writes, at least 8, and then grows by 16 t² | `adaptive_limit.rs` |
+| A ticket or an acknowledgement carries the age of a standing queue: over 2,500 rows for the log, or 512 streams for the runtime. Such a ticket gets no second sample | `service/overload.rs` |
+| A gateway's write limit is a congestion window. It starts at 32, grows by one with each ticket or ended write, and follows the demand while it is unused | `adaptive_limit.rs` |
+| On the leader's signal, or when busy nodes refuse a segment twice, it falls to 85% of the running weight, and then grows by 1, 1.3, 1.7... writes a round | The same |
+| A write weighs its XML body, a large upload counts again for its commit, and the leader charges a deletion for its segments | The client's `admission.rs`, `discard_reads.rs` |
+| A key's queue that has overflowed stays short while its refusals continue | `queue.rs` |
 | A gateway's writes share 50 hedges and retries a second. A leader that answers other requests is not reported | `leader_load.rs` |
 | A node refuses an upload at one to three times its limits, by a hash of the segment's ID, and drops one that is abandoned in its queue | `requests/admission.rs` |
 
-**A stall is no overload.** Every signal needs a long queue as well as an old one: over an entry's rows, over 512 streams, or over 512 uploads
-on a node. A signal refuses nothing. A write is refused only if 256 of its access key wait, or after 10 s, as before.
+**A stall is no overload.** Every signal needs a long queue as well as an old one, and refuses nothing by itself. Without a signal a key is refused only beyond
+768 writes, as in 0.9.0, however low its limit is. **Tickets raise the limit**, and not only commits, because they need no disk: with commits alone, slow
+catalog disks would need four rounds of several seconds to reach 512.
 
 ## Options that were reasoned about, not measured
 
 | Option | Why not |
 |---|---|
+| A short timeout in the queue | A client with 256 threads on a slow cluster has the same waits, and must not be refused |
+| Serve the newest write first | The oldest would wait for the whole timeout before their refusal |
+| Lower the transfers' limit when they take over 1 s | A stall or a slow disk would refuse an ordinary burst |
 | Refuse tickets by the queue's age | A ticket follows the body, so the upload is wasted |
 | Infer the overload from the gateway's latency | It cannot tell a queue from a distant leader, a slow disk or its own CPU |
 | Signal only the proposal queue's age | With Raft on its own threads that queue is short, and the backlog is in the runtime |
@@ -44,19 +51,31 @@ on a node. A signal refuses nothing. A write is refused only if 256 of its acces
 | Nodes refuse by the request's arrival time | It needs a new field and agreeing clocks. The segment's ID is already shared |
 | A limit per node in the gateway | A write would wait for five of six limits, and slow clients would hold them. One busy node costs no quorum, and a retry takes another group |
 
-## Indications
+## Measured
 
-**These are not measurements of speed.** Each is one run of a development build on 8 cores of a shared machine, at a load average of 100 to 400, on tmpfs.
+`tests/s3/measure_overload.py` offers five times the peak of a closed loop, with Poisson arrivals of 1 KiB PUTs of new keys, on tmpfs. **Each figure is one run on 8 cores
+of a machine at a load average of 60 to 220, so all are indications.** Peaks varied by a third between runs. The first version had a limit that started at 512, fell to 70%
+and grew with time, and a queue that always held 256.
 
-| Load | Only the first three mechanisms | All |
+| Bottleneck | Build, seconds | Goodput, of the peak | Refusals: p99; over 1 s | Median success | Normal after |
+|---|---|---|---|---|---|
+| Five replicas on one CPU, 16 gateways | 0.9.0, 30 | 37% | 19 s; 95% | 15 s | Over 12 s |
+| Nodes with 20 ms syncs, 8 gateways | 0.9.0, 30 | 6%, and 0 after 10 s | All were `ServiceUnavailable` | | Over 12 s |
+| One gateway on one CPU | Now, 20 | **55%**, and 52% with 0.3 MB | **39 s; 98%** | 19 s | **Over 12 s** |
+
+| Change by itself | Load | Before; after |
 |---|---|---|
-| 128 concurrent DeleteObjects: leader changes; the other hospital's GET p99 and failures | 4, 5; 0.94, 1.18 s; 0 | 0; 0.58 s; 0 |
-| 2 PUTs a second, each fsync of all five replicas delayed by 1.5 s | 52 of 81 succeeded; no leader change | 81 of 81, p50 6 s |
-| Nodes with 8 ms syncs: PUTs a second on 400; 2,000 connections | Not run | 214; 396 |
-| Replicas on one CPU, 10 gateways: PUTs a second on 500; 6,000 connections | Not run | 484; 607; no leader change |
+| The window, the short queue and reused connections, which were not separated | 64 gateways, 32,000 connections, replicas on one CPU | 48% with 7 elections and 2,900 500s; 117% with none |
+| The same | 16 gateways, with the nodes on the gateways' CPUs | 58%, a median of 4.3 s and 13,650 slow refusals; 142%, 1.1 s and 401 |
+| A reduction to 85%, and a signal only once a full entry has left rows behind | Replicas with 300 ms syncs | 726 PUTs a second; 1,134 |
+| Instead, a signal at 2,500 rows | The same | 1,134; 1,248 |
+| Busy nodes end at most one run of segments a second | Nodes with 20 ms syncs | 43%; 78% |
+| Instead, they end none during an overload (kept, because it leaves single busy groups as they were) | The same | 78%; 76% |
 
-No run had the signal on tickets. In the last one no PUT ended in the first 6 s, and the gateways' limits then fell to between 94 and 324.
-The machine starved the gateways too, so it does not show that the catalog was the limit. The testers' 32,000 connections were not repeated.
+Slow disks commit both pending entries together, so a remainder after one entry is normal, which I had not expected. Two early results were artefacts. New nodes with slow
+disks become faster for a minute, which showed 200% of the peak. Nodes that share the gateways' CPUs starve, because upload threads yield to refusals.
+
+## What the first version showed
 
 Bounded entries alone did not keep the leader. The deletions waited over 10 s, and their gateway reported the leader as unreachable. One
 handover also went to a voter that had merely finished the same entry first, hence the check at half of the stall.
@@ -65,13 +84,13 @@ With slow disks each entry waited 3 s for its predecessor and 3 s for itself, so
 
 ## What remains
 
-- **Tuning on an idle machine.** Every constant above is a first guess.
-- **`SlowDown` within 1 s.** 256 writes wait however narrow the queue is, so an admitted one can take seconds, and one is refused only after 10 s.
-- **The first burst.** A gateway starts with up to 512 writes, and learns of the overload from their replies. A mutation that waits over
-  10 s is sent again, and can end with an unknown outcome. Renewals of tickets continue.
-- **Only the request queue adapts.** Transfers of 1 MiB or more and large XML bodies leave it, and are bounded by their own fixed queues.
-- **A node's memory share refuses without the shared priority**, and a fast node can reach it before its queue is old.
-- **A gateway's limit counts requests, not rows.** So one key's large deletions also narrow the queue of other keys at that gateway.
-- **Rows are those that a command names.** An abort or an expiry of uploads, and a deletion of large objects, change many more.
+- **Nodes signal only by refusing.** The limits therefore settle where some attempts are refused, and overshoot in the first 10 s. A mark on an acknowledgement
+  would precede that, and needs a new reply. It was not tried.
+- **A gateway's own CPU.** From the lost goodput, a refusal costs about 230 µs, and a 1 KiB PUT 520. 90% at five times the capacity would need 13 µs. The pacer's 2,000
+  refusals a second take 45% of the core, and the other 6,000 wait for a connection.
+- **The start of an overload.** The 256 writes that wait at each gateway, or 25 s of large transfers, look like a burst, and keep their positions. Below 26 writes a
+  second per gateway, some of them reach the timeout of 10 s.
+- **An overflow can outlast its cause.** A client with over 1.5 times as many threads as the limit sustains it by its retries.
+- **An overwrite of a large object counts only its new segments.**
 - **A hospital's reads** share the gateways' runtime and its memory quota without a fair queue, and nodes' queries share Raft's runtime.
 - **Repair has no guaranteed rate.**
