@@ -7,6 +7,7 @@ use coravel_runtime::CpuClass;
 use coravel_runtime::simulator::RoundTrips;
 use coravel_types::WorkClass;
 use std::mem;
+use std::sync::atomic::Ordering::Relaxed;
 use tokio::time::Instant;
 
 const ETHERNET_SEGMENT_SIZE: u32 = 1448;
@@ -56,6 +57,7 @@ impl SendPolicy {
 
     /// `is_blocked` says whether the socket refused more than `size` bytes.
     pub fn record_write(&mut self, socket: &Socket, link: &Link, size: usize, is_blocked: bool) {
+        let sent_size = link.sent_size.fetch_add(size as u64, Relaxed);
         match self {
             Self::Foreground { class, blocked_at } => {
                 if is_blocked && size > 0 && socket.is_waiting_for_link() {
@@ -70,7 +72,13 @@ impl SendPolicy {
                 if window.record_write(size, now)
                     && let Some(round_trips) = socket.read_round_trips()
                 {
-                    window.update_size(round_trips, &mut link.background_paths.lock(), now);
+                    let mut paths = link.background_paths.lock();
+                    window.update_size(round_trips, &mut paths, now);
+                    let common_delay = paths.get_common_delay();
+                    drop(paths);
+                    link.saturation
+                        .lock()
+                        .record_sample(common_delay, sent_size, now);
                     let rate = window.compute_max_rate(round_trips);
                     if mem::replace(max_rate, rate) != rate {
                         tracing::debug!(?rate, ?round_trips, "changed a pacing rate");

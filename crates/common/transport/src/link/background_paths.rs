@@ -26,6 +26,7 @@ pub(crate) struct BackgroundPaths {
     latest_window: Option<WindowSample>,
     /// Arrival times and queueing delays, oldest first.
     samples: VecDeque<(Instant, Duration)>,
+    common_delay: Duration,
 }
 
 impl BackgroundPaths {
@@ -57,8 +58,14 @@ impl BackgroundPaths {
         }
         self.samples.push_back((now, delay));
         let mut delays = Vec::from_iter(self.samples.iter().map(|(_, delay)| *delay));
-        *delays
+        self.common_delay = *delays
             .select_nth_unstable(self.samples.len() / OUTLIER_DIVISOR)
-            .1
+            .1;
+        self.common_delay
+    }
+
+    /// Returns the last result of `update_common_delay`.
+    pub fn get_common_delay(&self) -> Duration {
+        self.common_delay
     }
 }

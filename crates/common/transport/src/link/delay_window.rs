@@ -15,7 +15,7 @@ const MIN_START_INTERVAL: Duration = Duration::from_millis(10);
 /// The end that only sends credits measures delayed acknowledgements, and must not report them.
 const MIN_MEASURED_SIZE: usize = 32 << 10;
 /// For the queue that all paths of the process share, in which the data of its reads waits too.
-const COMMON_TARGET_DELAY: Duration = Duration::from_millis(5);
+pub(super) const COMMON_TARGET_DELAY: Duration = Duration::from_millis(5);
 /// For the delay of one path. It is the peer's, or jitter, which a smaller window does not reduce.
 const PATH_TARGET_DELAY: Duration = Duration::from_millis(25);
 /// The relative growth per update without a queue.
