@@ -77,3 +77,20 @@ A first round trip took 24 ms, with a p99 of 57, and a later one 2.4 and 20. Eac
 
 **One slow helper made a quarter of a rebuild's time.** It sent 20 MB/s where the others sent 65, and still had 32 streams when they were idle: half of the targets ended after 26 s, and the last after 34.
 A target meets most helpers in one group only, so a slow chain makes its four helpers look equally slow.
+
+## A helper reports its full link
+
+**Question.** Does that tail end if the helper itself says so? One machine's helpers all share one link. 144 storage machines with 40 groups per node keep a target from learning its helpers' speeds.
+
+While nearly all paths of a node have a queue, the bytes that it sends are its link's capacity, whatever its chains' other helpers do. Its [report](helper-reports.md) then includes the time that its unsent bytes need at that rate.
+Rounds alternated in one build, with two helpers capped at 15 and 20 MB/s, and each replaced another operator.
+
+| Seconds until half; 90%; all of the targets had ended | First pair | Second pair |
+|---|---|---|
+| Without the report | 21.4; 25.5; 26.5 | 23.0; 30.4; 32.6 |
+| **With it** | 19.6; 22.6; **24.1** | 18.1; 20.5; **21.3** |
+
+The limit was 9 to 10 s. Restarts rose from 8 to 13% of the projections to 16 to 20%, nearly all before their first byte: the targets received 1% extra bytes either way.
+The rate still falls in the last third, probably because groups with a slow helper get fewer turns, and are all that is left. A helper that is slow without a queue on its link reports nothing.
+
+**The start** was left alone. It is a chain of steps that each guard something: the check for an earlier grant, the new map, its settlement on every node's disk, and a listing from two replicas.

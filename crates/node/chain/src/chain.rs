@@ -93,7 +93,8 @@ impl Chain {
         nodes: NodeClient,
         registry: &MetricsRegistry,
     ) -> Self {
-        let identity = nodes.get_view().get_endpoint().get_identity();
+        let endpoint = nodes.get_view().get_endpoint().clone();
+        let identity = endpoint.get_identity();
         let Identity::Node(node) = identity else {
             panic!("repair needs a node's credentials, got those of {identity}");
         };
@@ -102,7 +103,7 @@ impl Chain {
             store,
             metrics: HelperMetrics::register_metrics(registry),
             helper_permits: HelperPermits::new(config.max_helper_streams),
-            helper_load: HelperLoad::default(),
+            helper_load: HelperLoad::new(move || endpoint.get_saturated_rate()),
             map_waiter: MapWaiter::new(nodes.get_view().clone()),
             helper_rate_limiter: config.max_helper_bytes_per_second.map(RateLimiter::new),
             mask_keys: MaskKeys::default(),

@@ -85,10 +85,20 @@ pub struct Scheduler {
     rng: SmallRng,
 }
 
+/// Targets start their chains at different slots, because a first helper receives nothing. A
+/// rotation keeps each slot's successor, and so the helpers' connections.
+fn compute_slot_order(cluster: &ClusterState) -> [Slot; SLOT_COUNT] {
+    let (mut order, helper_count) = (Slot::ALL, SLOT_COUNT - 1);
+    order[cluster.slot.to_index()..].rotate_left(1);
+    order[..helper_count].rotate_left(cluster.target.index as usize % helper_count);
+    order
+}
+
 impl Scheduler {
     /// Equal arguments and events give equal actions.
     pub fn new(config: RepairConfig, cluster: ClusterState, seed: u64) -> Self {
         Self {
+            slot_order: compute_slot_order(&cluster),
             config,
             cluster,
             peers: PeerTable::default(),
@@ -103,7 +113,6 @@ impl Scheduler {
             busy_nodes: BTreeMap::new(),
             delayed_nodes: BTreeMap::new(),
             offered_sources: BTreeMap::new(),
-            slot_order: Slot::ALL,
             last_groups: [GroupId(0); _],
             reservation_orders: [Demotion::ALL; 2],
             stalled_groups: BTreeSet::new(),

@@ -51,6 +51,20 @@ fn batches_are_long_at_first_and_shrink_at_the_end() {
 }
 
 #[test]
+fn five_targets_start_their_chains_at_five_different_slots() {
+    let mut cluster = build_model(0).scheduler.get_cluster().clone();
+    for slot in Slot::ALL {
+        let mut first_slots = Vec::from_iter((0..5).map(|index| {
+            (cluster.slot, cluster.target.index) = (slot, index);
+            Scheduler::new(RepairConfig::default(), cluster.clone(), 0).slot_order[0]
+        }));
+        first_slots.push(slot);
+        first_slots.sort();
+        assert_eq!(first_slots, Slot::ALL);
+    }
+}
+
+#[test]
 fn equal_seeds_give_equal_batches() {
     let list_plans = |seed| {
         let mut model = build_model(seed);
