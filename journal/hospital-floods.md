@@ -53,6 +53,14 @@ So every skipped entry was in the list. An entry leaves the list only when it or
 
 The other hospital's PUTs still wait for those entries, with a p99 of 330 ms. So do its listings, and lookups on a follower.
 
+## After both changes
+
+One run each of a development build, with six gateways. The other hospital's GET p99 was 74 ms under DELETEs, 116 under single markers, 49 and 19 under DeleteObjects without and with markers,
+16 and 31 under the two listings, and 15 under HEADs.
+
+**PUTs of 1 KiB missed in two runs of four:** 241, 233, 143 and 195 ms, and 136 and 251 before the changes. Six nodes and four followers shared two saturated CPUs there. With the
+followers on a CPU of their own it was 57 and 39 ms, at twice the flood's rate. So the probable cause is the quorum's round, on followers that compete with nodes.
+
 ## Not built
 
 **The wrong guess** was that point queries need a fair queue in the gateways' runtime. Six gateways could not saturate one CPU with them. By extrapolation, a hospital that
