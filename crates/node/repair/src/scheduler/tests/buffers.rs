@@ -47,3 +47,21 @@ fn batches_that_wait_for_a_helper_hold_no_buffer() {
     assert!(seconds < 3.0, "seconds={seconds}");
     assert_eq!(model.plans.len(), 16);
 }
+
+#[test]
+fn late_batches_with_priority_share_the_buffers() {
+    let config = RepairConfig {
+        max_buffer_bytes: 20 << 20,
+        ..RepairConfig::default()
+    };
+    let mut model = Model::new(config, 0);
+    model.is_saturated = true;
+    model.scheduler.set_deadline_rate(10 * TARGET_SPEED as u64);
+    model.add_segments(2000, LARGE_SIZE, GROUP_COUNT);
+    model.run_for(20.0);
+    let plans = model.list_running_plans();
+    let priority_count = plans
+        .filter(|plan| plan.class == WorkClass::PriorityRepair)
+        .count();
+    assert!(priority_count > 10, "priority_count={priority_count}");
+}

@@ -467,6 +467,15 @@ impl Model {
             "{} batches run",
             self.running.len()
         );
+        // Only the four urgent batches and the first of two buffer tiers may exceed the limit.
+        let buffered = self.running.values().filter(|batch| batch.has_buffer);
+        let mut sizes = Vec::from_iter(buffered.map(|batch| batch.size as u64));
+        sizes.sort_unstable();
+        let limited_size: u64 = sizes.iter().rev().skip(4 + 2).sum();
+        assert!(
+            limited_size <= self.config.max_buffer_bytes,
+            "sizes={sizes:?}"
+        );
     }
 
     /// A rate-limited batch receives nothing, except with `delivers_first_block`.
