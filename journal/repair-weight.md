@@ -23,3 +23,5 @@ Both builds were slower in the third pair, without steal time. The cause is unkn
 The long test's cause is the weight, because three times the weight gave three times the rate. The test is unchanged and still fails.
 A fixed weight cannot both yield on a shared machine and guarantee a rate on a full one. That needs a weight that rises when a rebuild is behind its deadline,
 and an unprivileged thread cannot raise its own. The next design moves late batches to the upload threads, as urgent ones already move to the read threads.
+
+That design has since been built: [the required rate](repair-deadline.md).

@@ -37,6 +37,18 @@ fn repair_on_slow_links_does_not_time_out() {
     assert!(rate > 0.04, "{rate} MB/s on links of 0.125 MB/s");
 }
 
+/// A link gives priority repairs only TCP's share (journal/repair-deadline.md).
+#[test]
+#[ignore = "expected to fail; long form"]
+#[should_panic = "known issue"]
+fn repair_keeps_its_minimum_rate_on_overloaded_links() {
+    let figures = run_for_report(
+        "measure rebuild --node-mbit 200 --nodes-per-operator 1 --gateways 2 --groups 16 --objects 60 --object-size 8000000 --read-rate 8 --min-reads 0",
+    );
+    let rate = figures["rebuild_mb_per_second"].as_f64().unwrap();
+    assert!(rate > 4.5, "known issue: {rate} MB/s");
+}
+
 #[test]
 fn seeds_pass_and_replay() {
     let reports = std::thread::scope(|scope| {
