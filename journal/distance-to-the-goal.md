@@ -39,7 +39,7 @@ These measurements are from the release's development, mostly on a busy host. Un
 | [CPU per GB written](upload-cost.md) | MD5, and copies to cold memory | MD5 costs 0.4 CPU-s per GB in a closed loop, and 1.0 to 1.5 when few uploads overlap. The gateway's socket calls cost about 1.0, by calculation |
 | [0.3 MB PUT](where-an-upload-spends-its-time.md) | CPU time, spread over twelve processes | The servers use 20 to 23 cores in every variant. In a profile, a PUT takes 1.4 ms for its bytes, 0.9 for wakeups, 0.6 for the runtime and the allocator, and 2.9 in functions of at most 0.06 each |
 
-Which rule of the kernel leaves the vCPUs idle was not established, and no physical machine was measured. Separate machines have [other obstacles](where-the-time-goes.md#what-stands-in-the-way).
+[A later entry](idle-cores.md) traces the idle vCPUs, and tries several of the designs below. No physical machine was measured. Separate machines have [other obstacles](where-the-time-goes.md#what-stands-in-the-way).
 
 ## Next designs
 

@@ -91,6 +91,7 @@ and 0.38 to encrypt and send. The target takes 0.26 and 0.66. Connection drivers
 
 So Coravel offers work for every core, and the kernel does not place it. Which rule is responsible was not established. The guest's kernel has a nonstandard setting `kernel.sched_vcpu_pack`, whose name
 suggests that it packs threads on purpose. A stock kernel also shortens its search for an idle CPU at high utilization, and skips halted vCPUs. No kernel setting was changed, and no physical machine was measured.
+[A later entry](idle-cores.md) separates these causes.
 
 ## What each change gains
 

@@ -3,6 +3,7 @@
 use crate::CpuClass;
 use crate::simulator::BoxFuture;
 use coravel_types::WorkClass;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -32,11 +33,20 @@ impl From<WorkClass> for Priority {
     }
 }
 
+/// Where a movable task runs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TaskPlacement {
+    Shared(CpuClass),
+    /// On a thread of the read class without another movable task, if one is available.
+    Dedicated,
+}
+
 thread_local! {
     /// Set on the threads of every executor.
     static THREAD_CLASS: Cell<Option<CpuClass>> = const { Cell::new(None) };
-    /// While a movable task is polled: the class of this thread, and the class that it asks for.
-    static MOVABLE_TASK_CLASSES: Cell<Option<(CpuClass, CpuClass)>> = const { Cell::new(None) };
+    /// While a movable task is polled: its placement, and the one that it asks for.
+    static MOVABLE_TASK_PLACEMENTS: Cell<Option<(TaskPlacement, TaskPlacement)>> =
+        const { Cell::new(None) };
 }
 
 /// Runs tasks by CPU class. The threads stop when the last clone is dropped.
@@ -51,6 +61,15 @@ struct ExecutorSet {
     serial: OnceLock<Option<Executor>>,
     /// Like `serial`.
     isolated: OnceLock<Option<Executor>>,
+    /// Started on demand, up to the thread count of the read class.
+    dedicated: Mutex<Vec<DedicatedThread>>,
+}
+
+#[derive(Debug)]
+struct DedicatedThread {
+    executor: Executor,
+    /// The thread is in use while a clone exists.
+    reservation: Arc<()>,
 }
 
 #[derive(Debug)]
@@ -72,11 +91,12 @@ impl Executors {
     }
 
     fn from_classes(classes: [Executor; 3]) -> Self {
-        let (serial, isolated) = Default::default();
+        let (serial, isolated, dedicated) = Default::default();
         Self(Arc::new(ExecutorSet {
             classes,
             serial,
             isolated,
+            dedicated,
         }))
     }
 
@@ -96,30 +116,56 @@ impl Executors {
         self.get_handle(class).spawn(future)
     }
 
-    /// Starts a task that may call [`switch_cpu_class`].
+    /// Starts a task that may call [`switch_cpu_class`] and [`switch_to_dedicated_thread`].
     pub fn spawn_movable(
         &self,
         class: impl Into<CpuClass>,
         future: impl Future<Output = ()> + Send + 'static,
     ) {
         if self.has_own_threads() {
-            self.continue_movable_task(class.into(), Box::pin(future));
+            self.continue_movable_task(TaskPlacement::Shared(class.into()), Box::pin(future));
         } else {
             self.spawn(class, future);
         }
     }
 
-    fn continue_movable_task(&self, class: CpuClass, mut future: BoxFuture<()>) {
+    fn continue_movable_task(&self, placement: TaskPlacement, mut future: BoxFuture<()>) {
+        let (handle, reservation) = match placement {
+            TaskPlacement::Shared(class) => (self.get_handle(class).clone(), None),
+            TaskPlacement::Dedicated => match self.reserve_dedicated_thread() {
+                Some((handle, reservation)) => (handle, Some(reservation)),
+                None => (self.get_handle(CpuClass::Read).clone(), None),
+            },
+        };
         let executors = Arc::downgrade(&self.0);
-        self.spawn(class, async move {
-            let next_class =
-                poll_fn(|context| poll_movable_task(&mut future, class, context)).await;
-            if let Some(next_class) = next_class
+        handle.spawn(async move {
+            let next_placement =
+                poll_fn(|context| poll_movable_task(&mut future, placement, context)).await;
+            drop(reservation);
+            if let Some(next_placement) = next_placement
                 && let Some(executors) = executors.upgrade()
             {
-                Self(executors).continue_movable_task(next_class, future);
+                Self(executors).continue_movable_task(next_placement, future);
             }
         });
+    }
+
+    /// Call from a thread of the read class.
+    fn reserve_dedicated_thread(&self) -> Option<(Handle, Arc<()>)> {
+        let mut threads = self.0.dedicated.lock();
+        let is_free = |thread: &DedicatedThread| Arc::strong_count(&thread.reservation) == 1;
+        let index = threads.iter().position(is_free).unwrap_or(threads.len());
+        if index == threads.len() && index < self.get_thread_count(CpuClass::Read) {
+            let executor = Executor::start_with_name(CpuClass::Read, 1, "dedicated")
+                .inspect_err(|error| tracing::debug!(%error, "cannot start a dedicated thread"))
+                .ok()?;
+            threads.push(DedicatedThread {
+                executor,
+                reservation: Arc::default(),
+            });
+        }
+        let thread = threads.get(index)?;
+        Some((thread.executor.handle.clone(), thread.reservation.clone()))
     }
 
     pub fn get_handle(&self, class: impl Into<CpuClass>) -> &Handle {
@@ -181,9 +227,37 @@ pub fn find_read_class_runtime() -> Option<Handle> {
 /// Moves the whole calling task to the threads of `class`, where its new tasks then start too.
 /// Does nothing unless `Executors::spawn_movable` started the task.
 pub async fn switch_cpu_class(class: CpuClass) {
-    poll_fn(|context| match MOVABLE_TASK_CLASSES.get() {
-        Some((current_class, _)) if current_class != class => {
-            MOVABLE_TASK_CLASSES.set(Some((current_class, class)));
+    switch_placement(TaskPlacement::Shared(class)).await;
+}
+
+/// Like `switch_cpu_class(CpuClass::Read)`, but the task gets a thread for itself if one is free.
+/// A task that computes for milliseconds between its yields then delays no other task, and its yields
+/// neither wake another worker nor move it to that worker's CPU (journal/idle-cores.md).
+pub async fn switch_to_dedicated_thread() -> DedicatedThreadGuard {
+    // A new thread inherits the class of the one that starts it.
+    switch_cpu_class(CpuClass::Read).await;
+    let guard = DedicatedThreadGuard(());
+    switch_placement(TaskPlacement::Dedicated).await;
+    guard
+}
+
+/// A task that drops this returns to the shared threads of the read class after its current poll,
+/// unless it has already asked for another class.
+#[must_use]
+pub struct DedicatedThreadGuard(());
+
+impl Drop for DedicatedThreadGuard {
+    fn drop(&mut self) {
+        if let Some((placement, TaskPlacement::Dedicated)) = MOVABLE_TASK_PLACEMENTS.get() {
+            MOVABLE_TASK_PLACEMENTS.set(Some((placement, TaskPlacement::Shared(CpuClass::Read))));
+        }
+    }
+}
+
+async fn switch_placement(placement: TaskPlacement) {
+    poll_fn(|context| match MOVABLE_TASK_PLACEMENTS.get() {
+        Some((current_placement, _)) if current_placement != placement => {
+            MOVABLE_TASK_PLACEMENTS.set(Some((current_placement, placement)));
             // A combinator with a waker per child polls this future again only after a wakeup.
             context.waker().wake_by_ref();
             Poll::Pending
@@ -193,24 +267,24 @@ pub async fn switch_cpu_class(class: CpuClass) {
     .await;
 }
 
-/// Is ready with the class that `future` asks for, or with `None` when it has ended.
+/// Is ready with the placement that `future` asks for, or with `None` when it has ended.
 fn poll_movable_task(
     future: &mut BoxFuture<()>,
-    class: CpuClass,
+    placement: TaskPlacement,
     context: &mut Context,
-) -> Poll<Option<CpuClass>> {
+) -> Poll<Option<TaskPlacement>> {
     /// Also clears the thread's state if the task panics.
     struct PollGuard;
     impl Drop for PollGuard {
         fn drop(&mut self) {
-            MOVABLE_TASK_CLASSES.set(None);
+            MOVABLE_TASK_PLACEMENTS.set(None);
         }
     }
     let _guard = PollGuard;
-    MOVABLE_TASK_CLASSES.set(Some((class, class)));
-    match (future.as_mut().poll(context), MOVABLE_TASK_CLASSES.get()) {
+    MOVABLE_TASK_PLACEMENTS.set(Some((placement, placement)));
+    match (future.as_mut().poll(context), MOVABLE_TASK_PLACEMENTS.get()) {
         (Poll::Ready(()), _) => Poll::Ready(None),
-        (_, Some((_, next_class))) if next_class != class => Poll::Ready(Some(next_class)),
+        (_, Some((_, requested))) if requested != placement => Poll::Ready(Some(requested)),
         _ => Poll::Pending,
     }
 }
@@ -222,6 +296,10 @@ impl Executor {
             CpuClass::Upload => "upload",
             CpuClass::Background => "background",
         };
+        Self::start_with_name(class, thread_count, name)
+    }
+
+    fn start_with_name(class: CpuClass, thread_count: usize, name: &str) -> io::Result<Self> {
         if thread_count == 0 {
             let message = format!("the {name} thread count must be at least 1, got 0");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
@@ -255,6 +333,7 @@ impl Drop for Executor {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tokio::{runtime, sync::oneshot};
 
     /// Returns the calling thread's scheduling policy and nice value.
     fn read_scheduling() -> (i32, i32) {
@@ -285,5 +364,50 @@ mod tests {
         for expected in [upload, background, (policy, nice)] {
             assert_eq!(receiver.recv().await, Some([expected; 2]));
         }
+    }
+
+    /// Runs `prepare` in a movable task, which then waits until the returned sender is dropped.
+    async fn start_movable_task(
+        executors: &Executors,
+        prepare: impl Future<Output: Send> + Send + 'static,
+    ) -> ((runtime::Id, (i32, i32)), oneshot::Sender<()>) {
+        let ((sender, receiver), (end_sender, end)) = (oneshot::channel(), oneshot::channel());
+        executors.spawn_movable(CpuClass::Upload, async move {
+            let _output = prepare.await;
+            let report = (Handle::current().id(), read_scheduling());
+            sender.send(report).unwrap();
+            end.await.ok();
+        });
+        (receiver.await.unwrap(), end_sender)
+    }
+
+    #[tokio::test]
+    async fn dedicated_threads_are_exclusive_bounded_and_of_the_read_class() {
+        let executors = Executors::new(2, 1).unwrap();
+        let shared_runtime = executors.get_handle(CpuClass::Read).id();
+        let (mut runtimes, mut tasks) = (Vec::new(), Vec::new());
+        for _ in 0..3 {
+            let ((runtime, scheduling), task) =
+                start_movable_task(&executors, switch_to_dedicated_thread()).await;
+            assert_eq!(scheduling, read_scheduling());
+            assert!(!runtimes.contains(&runtime));
+            runtimes.push(runtime);
+            tasks.push(task);
+        }
+        assert_eq!(runtimes[2], shared_runtime);
+    }
+
+    #[tokio::test]
+    async fn released_thread_serves_the_next_task() {
+        let executors = Executors::new(1, 1).unwrap();
+        let shared_runtime = executors.get_handle(CpuClass::Read).id();
+        let prepare = async {
+            drop(switch_to_dedicated_thread().await);
+            tokio::task::yield_now().await;
+        };
+        let ((runtime, _), _task) = start_movable_task(&executors, prepare).await;
+        assert_eq!(runtime, shared_runtime);
+        let ((runtime, _), _) = start_movable_task(&executors, switch_to_dedicated_thread()).await;
+        assert_ne!(runtime, shared_runtime);
     }
 }

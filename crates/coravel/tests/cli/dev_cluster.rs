@@ -215,6 +215,23 @@ fn read_thread_run_time(pid: i32, name: &str) -> u64 {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn only_large_downloads_use_dedicated_threads() {
+    let workspace = Workspace::new();
+    workspace.run_command("dev up --dir cluster --detach");
+    let cluster = DevCluster::open(&workspace.get_path("cluster")).unwrap();
+    let client = cluster.create_s3_clients("scans").unwrap().remove(0);
+    client.create_bucket().await.unwrap();
+    let gateway = cluster.get_description().get_process("gateway0").unwrap();
+    let read_run_time = || read_thread_run_time(gateway.pid.unwrap(), "dedicated");
+    for (size, uses_dedicated_thread) in [(1 << 20, false), (8 << 20, true)] {
+        let content = Vec::from_iter((0..size).map(|index| (index % 251) as u8));
+        client.put_object("key", content.clone()).await.unwrap();
+        assert!(client.get_object("key").await.unwrap() == content);
+        assert_eq!(read_run_time() > 0, uses_dedicated_thread, "size={size}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn processes_share_a_scheduling_group_and_only_large_uploads_use_upload_threads() {
     let workspace = Workspace::new();
     workspace.run_command("dev up --dir cluster --detach");

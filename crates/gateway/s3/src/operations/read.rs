@@ -12,8 +12,10 @@ use super::versioning::{convert_version_error, get_version_id, lookup_version, p
 use super::{Operations, Reply};
 use crate::error::{IntoS3Result, create_custom_error};
 use crate::http::{RequestState, get_header_text};
-use coravel_client::{ObjectInfo, ObjectName, StoredObject};
-use futures::{StreamExt, stream};
+use bytes::Bytes;
+use coravel_client::{ClientError, ObjectInfo, ObjectName, ObjectReader, StoredObject};
+use coravel_runtime::switch_to_dedicated_thread;
+use futures::{Stream, StreamExt, stream};
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
 use s3s::dto::{
@@ -25,6 +27,8 @@ use std::ops::Range;
 use sync_wrapper::SyncStream;
 
 const DEFAULT_CONTENT_TYPE: &str = "binary/octet-stream";
+/// A smaller download ends within its first few polls.
+const MIN_DEDICATED_THREAD_SIZE: u64 = 4 << 20;
 
 pub(super) async fn get_object(
     operations: &Operations,
@@ -53,10 +57,11 @@ pub(super) async fn get_object(
         input.version_id.as_deref(),
         opened.get_object(),
     );
+    let size = range.end - range.start;
     let mut reader = opened.into_reader(range).into_s3()?;
     // An unreadable object gets an error status instead of a truncated body.
     let first_chunk = reader.read_chunk().await.into_s3()?;
-    let chunks = stream::iter(first_chunk.map(Ok)).chain(reader.into_stream());
+    let chunks = stream::iter(first_chunk.map(Ok)).chain(stream_chunks(reader, size));
     let output = GetObjectOutput {
         body: Some(StreamingBlob::wrap(SyncStream::new(chunks))),
         metadata,
@@ -64,6 +69,23 @@ pub(super) async fn get_object(
         ..Default::default()
     };
     Ok(S3Response::with_headers(output, headers))
+}
+
+/// Yields the remaining chunks of a response of `size` bytes. A large one moves the connection's
+/// task to a dedicated thread until the body is dropped.
+fn stream_chunks(
+    reader: ObjectReader,
+    size: u64,
+) -> impl Stream<Item = Result<Bytes, ClientError>> {
+    stream::try_unfold((reader, None), move |(mut reader, mut guard)| async move {
+        if guard.is_none() && size >= MIN_DEDICATED_THREAD_SIZE {
+            guard = Some(switch_to_dedicated_thread().await);
+        }
+        Ok(reader
+            .read_chunk()
+            .await?
+            .map(|chunk| (chunk, (reader, guard))))
+    })
 }
 
 pub(super) async fn head_object(
