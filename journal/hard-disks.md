@@ -117,6 +117,8 @@ A rebuild lasts 5 s and meets about 20 studies and 4 uploads, so one round varie
 
 ### What stands in the way
 
+[helper-reports.md](helper-reports.md) has since removed the first and the last of these, and has the current figures.
+
 - Restarts, probably: with the final rule the targets are idle for 11 to 18% of the time, against 0 to 6%. A target cannot tell a queue from a slow helper, unless helpers report that a batch is queued.
 - With the first rule the targets were saturated, and a fifth of their time was repair's own seeks and flushes. Batches above 16 MiB would need a change of the protocol and twice the buffer. Half of these flushes are directory syncs of the small simulated groups.
 - The small cluster reaches 79 MB/s for seed 1, from 27, and the first rule gave 87, 57 and 73. Its most popular studies were stored while the groups held under 4 MB, so they lie in every group, and their seeks take a quarter of the helpers' time.

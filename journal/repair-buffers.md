@@ -22,3 +22,7 @@ first without a rate limit, never wait for starved or throttled ones. That can e
 | Before, with `max_buffer_bytes` raised to 4 GB ([bug 111](bugs/bug-111-repair-memory.md)) | 1,900 to 2,995 |
 | Buffers at the first message, with the default setting | 1,113 in the first pause |
 | A helper waits for credit before it takes its input | 893 in that pause, and 938 at most |
+
+The largest node then has 202 MiB. With 127 full segments per target, which is their share of 20,000 on 166 targets, and pauses of 30 s, it has 179 MiB, against a limit of 256.
+The last repair with four helpers is stored 5.4 s after an operator's pause. These tests raise `max_in_flight` and `max_helper_streams`, and use the smallest window.
+They have two nodes per operator; 166 targets were not run.

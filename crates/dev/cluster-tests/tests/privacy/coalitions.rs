@@ -10,7 +10,7 @@ use bytes::Bytes;
 use coravel_cluster_tests::disk::list_files;
 use coravel_cluster_tests::{Objects, STRIPE_SIZE, retry_until_ok};
 use coravel_devcluster::Role;
-use coravel_protocol::node::RepairMethod;
+use coravel_protocol::node::{DelayReport, NodeReply, RepairMethod};
 use coravel_segment::Keyring;
 use coravel_types::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -23,6 +23,18 @@ const FAILED_ATTEMPT_COUNT: usize = 3;
 /// The third replaces the first one's replacement.
 const REPLACEMENTS: [(&str, &str); 3] = [("op0", "new0"), ("op3", "new1"), ("new0", "new2")];
 
+/// Each helper that admits a batch relays its predecessors' reports, and adds its own.
+fn check_reports(exchanges: &[Exchange]) {
+    let count_reports = |exchange: &Exchange| {
+        exchange.parse_batch()?.reports_delays?;
+        let reply: NodeReply<Vec<DelayReport>> =
+            tagged::decode_value(exchange.replies.first()?).unwrap();
+        Some((exchange.parse_plans()?.1, reply.ok()?.len()))
+    };
+    let counts = BTreeSet::from_iter(exchanges.iter().filter_map(count_reports));
+    assert_eq!(counts, [(0, 1), (1, 2), (2, 3), (3, 4)].into());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn three_slots_cannot_decode_their_captured_traffic() -> Result<()> {
     let mut fixture = RelayedCluster::start().await?;
@@ -30,6 +42,7 @@ async fn three_slots_cannot_decode_their_captured_traffic() -> Result<()> {
     let exchanges = fixture.relays.list_exchanges();
     let segments = list_repaired_segments(&fixture, &exchanges)?;
     check_coverage(&exchanges, &segments);
+    check_reports(&exchanges);
     let keyring_file = fixture
         .cluster
         .get_directory()

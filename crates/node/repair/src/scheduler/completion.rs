@@ -36,7 +36,10 @@ const EMPTY_SAMPLE: TransferSample = TransferSample {
 };
 /// A younger batch may still be opening its connections.
 const MIN_RESTART_AGE: Duration = Duration::from_millis(450);
-/// A longer reported delay does not keep a batch from counting as slow or stalled.
+/// Bursts of reads and uploads make a wait this much longer than its report
+/// (journal/helper-reports.md).
+const QUEUE_DELAY_FACTOR: u32 = 8;
+/// After this long a batch counts as slow or stalled, whatever its helpers have reported.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(4);
 const STARVATION_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -55,7 +58,7 @@ impl Scheduler {
         let Some((batch, &(node, delay))) = self.batches.get_batch_mut(id).zip(longest) else {
             return;
         };
-        batch.queued_until = now + delay.min(MAX_QUEUE_DELAY);
+        batch.queued_until = now + (QUEUE_DELAY_FACTOR * delay).min(MAX_QUEUE_DELAY);
         let mut rng = SmallRng::from_rng(&mut self.rng);
         let is_replaceable =
             self.select_replacement(id, &mut rng, now)

@@ -21,6 +21,8 @@ const MIN_OPERATOR_SHARE: f64 = 0.25;
 /// Later attempts ignore speed and vary the order. Otherwise every attempt could include a helper
 /// that falsely reports others, or a broken link between two healthy ones.
 pub(super) const MAX_SPEED_GUIDED_ATTEMPT_COUNT: u32 = 3;
+/// Shorter reported delays do not affect the choice, so that chains still omit each slot in turn.
+const MIN_RELEVANT_DELAY: Duration = Duration::from_millis(100);
 /// A node is slow if it reports this much more than twice the delay of every other candidate.
 const SLOW_DELAY_MARGIN: Duration = Duration::from_secs(1);
 const MAX_STRIPE_SOURCE_COUNT: usize = 24;
@@ -398,6 +400,9 @@ impl<'a> GroupSources<'a> {
             let mut nodes = choice.source.list_nodes().iter();
             let has_busy_node =
                 is_guided && nodes.any(|&node| self.is_listed(node, preferences.busy_nodes));
+            let nodes = choice.source.list_nodes().iter().copied();
+            let delay = Some(self.find_longest_delay(nodes, preferences))
+                .filter(|&delay| is_guided && delay > MIN_RELEVANT_DELAY);
             let count = choice
                 .omitted_slot
                 .map(|slot| preferences.omission_counts[slot.to_index()]);
@@ -405,6 +410,7 @@ impl<'a> GroupSources<'a> {
                 choice.rank,
                 choice.slow_node.is_none(),
                 has_busy_node,
+                delay,
                 count,
                 rng.random::<u32>(),
             )

@@ -136,9 +136,46 @@ fn batch_is_restarted_for_a_slow_helper_but_not_for_its_reported_queue() {
     for is_disk_slow in [false, true] {
         // Contention between chains restarts up to 1% of the segments.
         assert!(count_restarts(is_disk_slow, [1000, 1000]) <= 8);
+        assert!(count_restarts(is_disk_slow, [2000, 300]) <= 8);
         assert!(count_restarts(is_disk_slow, [1000, 0]) > 16);
         assert!(count_restarts(is_disk_slow, [10_000, 1000]) > 16);
     }
+}
+
+#[test]
+fn chains_omit_the_helper_with_the_longest_reported_delay() {
+    let mut model = build_model(0);
+    let delays = (Duration::ZERO, Duration::from_millis(900));
+    model.disk_delays = list_nodes(2)
+        .into_iter()
+        .map(|node| (node, delays))
+        .collect();
+    model.add_segments(800, LARGE_SIZE, GROUP_COUNT);
+    model.run_to_completion();
+    let nodes = model.plans.iter().flat_map(list_source_nodes);
+    let share = nodes.filter(|node| node.operator.0 == 2).count() as f64 / model.plans.len() as f64;
+    assert!(share < 0.5, "share={share}");
+}
+
+#[test]
+fn helper_that_reports_far_less_than_its_delay_is_omitted() {
+    let [understated, stopped] = [false, true].map(|is_stopped| {
+        let mut model = build_model(0);
+        let delays = (Duration::from_millis(3500), Duration::from_millis(1));
+        model.disk_delays = list_nodes(2)
+            .into_iter()
+            .map(|node| (node, delays))
+            .collect();
+        if is_stopped {
+            model.set_behavior(&list_nodes(2), Behavior::Dead);
+        }
+        model.add_segments(1200, LARGE_SIZE, GROUP_COUNT);
+        model.run_to_completion()
+    });
+    assert!(
+        stopped >= 0.9 * understated,
+        "{understated} s against {stopped} s"
+    );
 }
 
 /// Returns the longest of 300 short rebuilds onto a slow disk, beside an operator with `behavior`.
