@@ -53,7 +53,7 @@ Counting the excess as speed, without a restart, gave 101. The final rule excuse
 | Repair: seek; transfer; flush | 10; 50; 10 | 9; 69 to 74; 12 to 14 |
 | Idle | 0 to 5 | 0 to 2 |
 
-Helpers are idle for 19 to 38% of the time.
+Helpers are idle for 19 to 38% of the time. Without the edit, the small cluster gains nothing: 74 MB/s against 79 before, and 125 against 126 with objects of 60 MB (one seed each).
 
 ## What stands in the way
 
