@@ -60,12 +60,20 @@ and grew with time, and a queue that always held 256.
 | Bottleneck | Build, seconds | Goodput, of the peak | Refusals: p99; over 1 s | Median success | Normal after |
 |---|---|---|---|---|---|
 | Five replicas on one CPU, 16 gateways | 0.9.0, 30 | 37% | 19 s; 95% | 15 s | Over 12 s |
+| | Now, 60 | **78%** of the later peak, and 130% of the earlier | 1.1 s; 1.5% | 2.2 s | 2 s |
+| | The same before the last commits, 20 | 111% | 0.46 s; 0.01% | 1.6 s | 2 s |
+| The same, overwriting 10,000 keys with a Zipf distribution | Now, 20 | **48%** | **5.5 s; 9%** | 1.5 s | 3 s |
+| The same, new keys of 0.3 MB, which saturated the nodes' and gateways' CPUs instead | Now, 10 | **25%** | **10 s; 68%** | 10 s | **9 s** |
+| Replicas with 300 ms syncs, 16 gateways | Now, 60 | 95% | 29 ms; none | 4.7 s | 2 s |
 | Nodes with 20 ms syncs, 8 gateways | 0.9.0, 30 | 6%, and 0 after 10 s | All were `ServiceUnavailable` | | Over 12 s |
+| | Now, 60 | **72%** | 4 ms; 0.04% | 1.7 s | 1 s |
 | One gateway on one CPU | Now, 20 | **55%**, and 52% with 0.3 MB | **39 s; 98%** | 19 s | **Over 12 s** |
+
+None of these runs had an election or a 500. Uploads of 1 MiB or more had no run with a steady peak.
 
 | Change by itself | Load | Before; after |
 |---|---|---|
-| The window, the short queue and reused connections, which were not separated | 64 gateways, 32,000 connections, replicas on one CPU | 48% with 7 elections and 2,900 500s; 117% with none |
+| The window, the short queue and reused connections, which were not separated | 64 gateways, 32,000 connections, replicas on one CPU | 48% with 7 elections and 2,900 500s; 117% with none. A later run had 80%, **one handover** and no 500 |
 | The same | 16 gateways, with the nodes on the gateways' CPUs | 58%, a median of 4.3 s and 13,650 slow refusals; 142%, 1.1 s and 401 |
 | A reduction to 85%, and a signal only once a full entry has left rows behind | Replicas with 300 ms syncs | 726 PUTs a second; 1,134 |
 | Instead, a signal at 2,500 rows | The same | 1,134; 1,248 |
@@ -86,6 +94,11 @@ With slow disks each entry waited 3 s for its predecessor and 3 s for itself, so
 
 - **Nodes signal only by refusing.** The limits therefore settle where some attempts are refused, and overshoot in the first 10 s. A mark on an acknowledgement
   would precede that, and needs a new reply. It was not tried.
+- **The stall detector can still hand over.** With five replicas on one CPU of a busy machine, the leader applied nothing for the detector's time, while a follower
+  did. 48 writes failed with 503. Whether an entry or the scheduler held it was not isolated.
+- **Hot keys.** Under overload a write waits longer than the fence's tolerance, so a later write of its key refuses it after its upload. Those refusals were half as many
+  as the successes, and take seconds. A shorter queue might avoid some, and was not tried.
+- **Tickets raise the limit while nodes are the bottleneck.** With 0.3 MB objects it reached 512 on saturated CPUs, and busy nodes did not lower it within 10 s.
 - **A gateway's own CPU.** From the lost goodput, a refusal costs about 230 µs, and a 1 KiB PUT 520. 90% at five times the capacity would need 13 µs. The pacer's 2,000
   refusals a second take 45% of the core, and the other 6,000 wait for a connection.
 - **The start of an overload.** The 256 writes that wait at each gateway, or 25 s of large transfers, look like a burst, and keep their positions. Below 26 writes a
