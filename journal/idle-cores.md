@@ -98,6 +98,14 @@ AEGIS for stripes would save 7% of a gateway and 8 ms per read. It was not kept,
 continues on whichever core that worker was given. A runtime with one thread wakes nobody, and the download stays where the load balancer has put it. It also no longer delays small requests.
 The number of these threads is bounded, and a slow client keeps its thread, so further downloads run as before. A gateway that downloads saturate now has up to twice the runnable read threads, which lowers its uploads' share.
 
+Closed loops show no gain. In three alternating runs of the commits before and after, the ranges overlap and the medians are 3 to 5% worse. That is probably the host, because uploads lost as much, and the change does not touch them.
+
+| | Before | After |
+|---|---|---|
+| CPU-s per GB read | 2.17, 2.14, 2.23 | 2.15, 2.33, 2.27 |
+| 0.3 MB GETs a second | 9,676, 9,817, 9,478 | 9,937, 9,063, 9,321 |
+| 0.3 MB PUTs a second | 3,723, 3,839, 3,856 | 3,825, 3,535, 3,704 |
+
 ## Where the CPU time goes
 
 Cores under the load, and the largest shares of each one's samples, in percent:
