@@ -106,4 +106,3 @@ With slow disks each entry waited 3 s for its predecessor and 3 s for itself, so
 - **An overflow can outlast its cause.** A client with over 1.5 times as many threads as the limit sustains it by its retries.
 - **An overwrite of a large object counts only its new segments.**
 - **A hospital's reads** share the gateways' runtime and its memory quota without a fair queue, and nodes' queries share Raft's runtime.
-- **Repair has no guaranteed rate.**

@@ -83,6 +83,8 @@ ranks versions, and remains unbuilt.
 
 ### Delayed writes that follow each other
 
+**Tried in 6132176a and removed, because it [lost writes](bugs/bug-1492-send-times-undid-an-upload.md).**
+
 The remedy above changes rows and salvage. The leader can instead raise the fence before it is sealed (`send_history.rs`). It remembers for each key when the requests of its
 tickets were sent. If all were sent before a write's fence, that write takes its ticket as its fence. No row changes, fences still ascend, and an old peer only loses the gain.
 
@@ -92,7 +94,7 @@ tickets were sent. If all were sent before a write's fence, that write takes its
 | Take the ticket when the stall starts | A stalled upload would hold its key for 30 s, and running writes would wait for queued ones |
 | A write counts as sent at its header | A slow upload that ends after a stalled write's arrival would lose its protection |
 | It counts as sent at the gateway's last wait for its bytes | Built first: 12 to 29 refusals. A socket is also empty for a moment after each large read of a blocked sender |
-| **At its header, plus the waits that its client caused** | Chosen |
+| **At its header, plus the waits that its client caused** | Built. But an upload that only its gateway slows then counts as sent at its header |
 
 48 PUTs of 16 MiB to one key, with the gateway on one CPU, development builds, and a load average of 100: 46, 42 and 43 were refused before, and 37, 0, 0 and 0 after.
 In a traced run without a refusal the send times spanned 120 ms. The run with refusals was not traced. They are expected whenever a write overtakes one whose stall began 200 ms before its own

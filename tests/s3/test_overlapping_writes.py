@@ -124,6 +124,30 @@ def test_stalled_copy_undoes_no_write_that_followed_its_last_byte(cluster, s3, b
     check_object(s3, bucket, "k", b"newer")
 
 
+def test_stalled_put_undoes_no_upload_that_its_gateway_has_slowed(cluster, s3, bucket):
+    """The open connection stands for a proxy that hides the first client's disconnect."""
+    path, contents = f"/{bucket}/k", [b"stalled", generate_bytes(64 << 20)]
+    gateways, clients = cluster.list_processes(role="gateway"), [RawClient(cluster, index) for index in range(2)]
+    heads = [
+        client.encode_head("PUT", path, client.sign_v4("PUT", path, {"content-length": str(len(content))}))
+        for client, content in zip(clients, contents, strict=True)
+    ]
+    with clients[0].open_connection() as stalled, clients[1].open_connection() as upload, ThreadPoolExecutor(1) as pool:
+        stalled.sendall(heads[0] + contents[0][:-1])
+        with contextlib.ExitStack() as stall:
+            with cluster.pause_processes(cluster.list_processes(role="node")):
+                sending = pool.submit(upload.sendall, heads[1] + contents[1][:-1])
+                time.sleep(0.5)
+                stall.enter_context(cluster.pause_processes(gateways[:1]))
+                stalled.sendall(contents[0][-1:])
+                time.sleep(0.3)
+            sending.result()
+            upload.sendall(contents[1][-1:])
+            assert read_response(upload).outcome == (200, None)
+        assert read_response(stalled).status == 503
+    check_object(s3, bucket, "k", contents[1])
+
+
 def test_copy_onto_itself_undoes_no_change(cluster, s3, bucket):
     name, other = {"Bucket": bucket, "Key": "k"}, cluster.create_client(1)
     arguments = name | {"CopySource": f"{bucket}/k", "MetadataDirective": "REPLACE", "Metadata": {"a": "1"}}

@@ -19,7 +19,6 @@ mod pending_keys;
 mod proposal_scheduler;
 mod replica;
 mod run;
-mod send_history;
 mod service;
 mod storage;
 mod ticket_queue;

@@ -5,7 +5,7 @@ use crate::history::BranchPosition;
 use crate::query::Query;
 use crate::revocation::RevocationNonce;
 use crate::status::{AffectedObjectCursor, ClusterHints, FaultReport};
-use crate::ticket::{SendTime, Ticket, TicketScope};
+use crate::ticket::{Ticket, TicketScope};
 use crate::versions::VersionOutcome;
 use coravel_types::{
     CatalogHostId, CatalogIncarnation, ClusterMap, GroupSet, MapDelta, MapVersion,
@@ -88,15 +88,13 @@ pub enum CatalogRequest {
     #[n(180)]
     SignRevocationList(#[n(0)] RevocationNonce),
     /// Leader; gateways only; from feature level 7. Reply: `Result<TicketGrant, Refusal>`.
-    /// The third field is the gateway's wall clock in Unix milliseconds. It selects one of the catalog
-    /// hosts' clocks if they have not agreed since the leader's start. Without the last field, the
-    /// request counts as sent at its ticket's time.
+    /// The last field is the gateway's wall clock in Unix milliseconds. It selects one of the catalog
+    /// hosts' clocks if they have not agreed since the leader's start.
     #[n(130)]
     AcquireTicket(
         #[n(0)] TicketScope,
         #[n(1)] IncarnationFence,
         #[n(2)] Option<u64>,
-        #[n(3)] Option<SendTime>,
     ),
     /// Leader; gateways only. Restarts the timeout of the caller's ticket if it is open. Reply: `()`.
     #[n(131)]
@@ -159,7 +157,7 @@ impl CatalogRequest {
         match self {
             Self::Query(_, fence)
             | Self::DatedQuery(_, fence)
-            | Self::AcquireTicket(_, fence, ..)
+            | Self::AcquireTicket(_, fence, _)
             | Self::Command(_, fence, _)
             | Self::SettledQuery { fence, .. }
             | Self::GetCatalogAddresses(fence)

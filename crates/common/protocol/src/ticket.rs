@@ -13,9 +13,6 @@ pub const TICKET_TIMEOUT: Duration = Duration::from_secs(5);
 /// No renewal extends a ticket beyond this age, which is half of the AWS SDKs' read timeout.
 pub const MAX_TICKET_AGE: Duration = Duration::from_secs(30);
 
-/// Two monotonic clocks differ in speed by at most one part in this many.
-pub const CLOCK_DRIFT_DIVISOR: u32 = 10;
-
 /// Returns whether gateways order mutations by tickets, and the catalog refuses all others.
 pub fn uses_tickets(level: FeatureLevel) -> bool {
     level >= FeatureLevel::TICKETS_AND_LEASES
@@ -143,29 +140,6 @@ impl TicketScope {
     }
 }
 
-/// When the client of a ticket's request had sent it, as far as the gateway let it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct SendTime {
-    /// On the gateway's clock, until it asked for the ticket.
-    #[n(0)]
-    pub age_us: u64,
-    /// An earlier ticket, plus the gateway's time from the request for that one until the sending.
-    #[n(1)]
-    pub estimate: Option<TicketTime>,
-}
-
-impl SendTime {
-    /// Returns an upper bound on the catalog's clock. The age gives one unless that clock is slower
-    /// than the gateway's, and the estimate unless it is faster.
-    pub fn compute_upper_bound(self, ticket_time: TicketTime) -> TicketTime {
-        let min_time = TicketTime(ticket_time.0.saturating_sub(self.age_us));
-        let max_drift_us = self.age_us / u64::from(CLOCK_DRIFT_DIVISOR);
-        let max_time = TicketTime(min_time.0 + max_drift_us).min(ticket_time);
-        self.estimate
-            .map_or(max_time, |time| time.clamp(min_time, max_time))
-    }
-}
-
 /// The reply to `CatalogRequest::AcquireTicket`. No quorum has confirmed it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct TicketGrant {
@@ -182,10 +156,6 @@ pub struct TicketGrant {
     /// As in `catalog::Acknowledgement`.
     #[n(4)]
     pub queue_age_ms: Option<u32>,
-    /// For a scope of one key: every request with a lower ticket that can change the key or its bucket
-    /// was sent by this time. A mutation whose fence is later may take its ticket as its fence.
-    #[n(5)]
-    pub last_send_time: Option<TicketTime>,
 }
 
 /// The order of a mutation from feature level 7. The rows that it writes store its ticket's time.
@@ -212,21 +182,5 @@ impl TicketOrder {
             fence: TicketTime(ticket.time.0.saturating_sub(delay_us)),
             is_kept_on_refusal: false,
         }
-    }
-}
-
-#[test]
-fn send_time_is_bounded_whichever_clock_is_slower() {
-    for (age_us, estimate, expected) in [
-        (1000, Some(4000), 4000),
-        (1000, Some(3920), 4000),
-        (1000, Some(4080), 4080),
-        (1000, Some(4900), 4100),
-        (1000, None, 4100),
-        (u64::MAX, None, 5000),
-    ] {
-        let estimate = estimate.map(TicketTime);
-        let bound = SendTime { age_us, estimate }.compute_upper_bound(TicketTime(5000));
-        assert_eq!(bound.0, expected, "age_us={age_us} estimate={estimate:?}");
     }
 }

@@ -6,7 +6,7 @@ use crate::{CatalogClient, CatalogError};
 use coravel_protocol::catalog::{CatalogRequest, DatedOutcome};
 use coravel_protocol::command::{Command, Mutation, Refusal};
 use coravel_protocol::query::TypedQuery;
-use coravel_protocol::ticket::{SendTime, TICKET_TIMEOUT, TicketGrant, TicketOrder, TicketScope};
+use coravel_protocol::ticket::{TICKET_TIMEOUT, TicketGrant, TicketOrder, TicketScope};
 use coravel_protocol::versions::VersionOutcome;
 use coravel_runtime::{Priority, read_wall_clock_ms};
 use futures::future::BoxFuture;
@@ -47,15 +47,6 @@ struct Acquisition<'a> {
 impl CatalogClient {
     /// Call after the request's last byte has arrived.
     pub async fn acquire_ticket(&self, scope: TicketScope) -> Result<HeldTicket, CatalogError> {
-        self.acquire_timed_ticket(scope, None).await
-    }
-
-    /// Like `acquire_ticket`. `send_time` lets writes that were delayed with this one follow it.
-    pub async fn acquire_timed_ticket(
-        &self,
-        scope: TicketScope,
-        send_time: Option<SendTime>,
-    ) -> Result<HeldTicket, CatalogError> {
         let catalog = self.clone();
         let mut acquisition = Acquisition {
             catalog: self,
@@ -63,8 +54,7 @@ impl CatalogClient {
         };
         let future = acquisition.future.insert(Box::pin(async move {
             let unix_ms = Some(read_wall_clock_ms());
-            let request =
-                CatalogRequest::AcquireTicket(scope, catalog.get_fence(), unix_ms, send_time);
+            let request = CatalogRequest::AcquireTicket(scope, catalog.get_fence(), unix_ms);
             let reply = catalog.send_idempotent(Route::Leader, &request).await?;
             let outcome: Result<TicketGrant, Refusal> = reply.0;
             let grant = outcome?;

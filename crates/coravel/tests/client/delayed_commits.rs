@@ -29,10 +29,6 @@ impl Requester for CompleteRequest {
     fn get_arrival_interval(&self) -> Range<Instant> {
         self.arrived_at..self.arrived_at
     }
-
-    fn find_send_instant(&self) -> Option<Instant> {
-        Some(self.arrived_at)
-    }
 }
 
 /// Returns a request that has arrived, and whose gateway has then stalled.
@@ -58,38 +54,6 @@ async fn late_write_commits_unless_its_key_has_changed_since_its_arrival() {
     );
     fixture.assert_content("unchanged", &late).await;
     fixture.assert_content("changed", &newer).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn late_write_follows_the_late_writes_before_it_and_no_newer_one() {
-    let fixture = Fixture::start(1, |_| {}).await;
-    let [first, second, newer] = ["first", "second", "newer"].map(Into::into);
-    // Under load, the round trip of a ticket must not close the distance between two requests.
-    let start_request = async || {
-        let request = start_stalled_request().await;
-        sleep(Duration::from_secs(3)).await;
-        request
-    };
-    let (first_request, second_request) = (start_request().await, start_request().await);
-    let put_first = || run_for_requester(first_request.clone(), fixture.put_object("key", &first));
-    let put_second =
-        |key| run_for_requester(second_request.clone(), fixture.put_object(key, &second));
-    put_first().await.unwrap();
-    put_second("key").await.unwrap();
-    assert!(matches!(put_first().await, Err(ClientError::OrderUnknown)));
-    fixture.assert_content("key", &second).await;
-
-    // The newer write must stay protected after a write that it has not refused replaces it.
-    fixture.put_object("other", &newer).await.unwrap();
-    let replacement = run_for_requester(
-        start_stalled_request().await,
-        fixture.put_object("other", &newer),
-    );
-    replacement.await.unwrap();
-    assert!(matches!(
-        put_second("other").await,
-        Err(ClientError::OrderUnknown)
-    ));
 }
 
 #[derive(Default)]

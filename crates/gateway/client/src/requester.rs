@@ -23,12 +23,6 @@ pub trait Requester: Send + Sync {
     /// if this process had not delayed it.
     fn get_arrival_interval(&self) -> Range<Instant>;
 
-    /// Returns when the request's last byte would have arrived if this process had never slowed it,
-    /// and no earlier than its header. A write that arrived later may overwrite it after any delay.
-    fn find_send_instant(&self) -> Option<Instant> {
-        None
-    }
-
     /// Records the catalog's date of a commit, a lookup or a listing. The last one is the `Date` of
     /// the response: no version in the result is later, and no version that it lacks is earlier.
     fn record_date(&self, _unix_ms: u64) {}
@@ -107,11 +101,4 @@ pub(crate) fn get_arrival_interval() -> Option<Range<Instant>> {
     REQUESTER
         .try_with(|requester| requester.get_arrival_interval())
         .ok()
-}
-
-/// Like `get_arrival_interval`.
-pub(crate) fn find_send_instant() -> Option<Instant> {
-    REQUESTER
-        .try_with(|requester| requester.find_send_instant())
-        .ok()?
 }

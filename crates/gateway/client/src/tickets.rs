@@ -7,9 +7,7 @@
 use crate::admission::{Admission, is_delaying_own_tenant};
 use crate::inline_task::InlineTask;
 use crate::lease::Lease;
-use crate::requester::{
-    build_signature, check_requester, find_send_instant, get_arrival_interval, record_date,
-};
+use crate::requester::{build_signature, check_requester, get_arrival_interval, record_date};
 use crate::ticket_times::TicketTimes;
 use crate::{Client, ClientError, Result};
 use coravel_admission::Overloaded;
@@ -42,18 +40,12 @@ pub(crate) struct TicketRequest {
     admission: Arc<Admission>,
     times: Arc<Mutex<TicketTimes>>,
     scope: TicketScope,
-    instants: RequestInstants,
+    /// `None` without a requester.
+    arrived_at: Option<Instant>,
     signature: Option<MutationSignature>,
     /// Whether `Client::run_with_ticket` has started it.
     is_reserved: bool,
     acquisition: Mutex<Acquisition>,
-}
-
-/// Each is `None` without a requester.
-#[derive(Clone, Copy)]
-struct RequestInstants {
-    sent_at: Option<Instant>,
-    arrived_at: Option<Instant>,
 }
 
 type AcquisitionResult = Result<(Arc<HeldTicket>, TicketOrder, Option<KeyForm>), CatalogError>;
@@ -96,13 +88,12 @@ impl Client {
 
 /// The fence assumes that the leader issued the ticket at its receipt. After a stall of the reply
 /// it could precede a write that was acknowledged before the request arrived, so the leader's time
-/// is then read again. Both fences are lower bounds of the same time. If every lower ticket
-/// of the key is for a request that was sent before that time, the mutation may follow them all.
+/// is then read again. Both fences are lower bounds of the same time.
 async fn acquire_ticket(
     translator: &Translator,
     times: &Mutex<TicketTimes>,
     mut scope: TicketScope,
-    instants: RequestInstants,
+    arrived_at: Option<Instant>,
 ) -> AcquisitionResult {
     let (catalog, started_at) = (translator.get_catalog(), Instant::now());
     let mut form = None;
@@ -110,32 +101,21 @@ async fn acquire_ticket(
         form.insert(translator.get_form(bucket).await?)
             .seal_keys(scope.get_keys_mut());
     }
-    let request_ticket = async |scope| {
-        let requested_at = Instant::now();
-        let send_time =
-            (instants.sent_at).map(|sent_at| times.lock().build_send_time(sent_at, requested_at));
-        let held = catalog.acquire_timed_ticket(scope, send_time).await?;
-        let (time, round_trip) = (held.get_grant().ticket.time, requested_at..Instant::now());
-        let arrival = times
-            .lock()
-            .record_ticket(time, instants.arrived_at, round_trip);
-        Ok::<_, CatalogError>((held.build_order(arrival), held))
+    let build_order = |held: &HeldTicket| {
+        let time = held.get_grant().ticket.time;
+        held.build_order(times.lock().record_ticket(time, arrived_at, Instant::now()))
     };
-    let (mut order, held) = request_ticket(scope.clone()).await?;
-    let (time, last_send_time) = (order.ticket.time, held.get_grant().last_send_time);
-    let raise_fence = |fence: TicketTime| match last_send_time {
-        Some(send_time) if send_time < fence => time,
-        _ => fence,
-    };
-    order.fence = raise_fence(order.fence);
+    let held = catalog.acquire_ticket(scope.clone()).await?;
+    let mut order = build_order(&held);
     // In the leader's queue the request waits, not the reply, and a sample would lengthen that queue.
     if order.fence < order.ticket.time
         && held.get_grant().queue_age_ms.is_none()
         && started_at.elapsed() > FENCE_TOLERANCE / 2
-        && let Ok(Ok((sample, _))) = timeout(FENCE_SAMPLE_TIMEOUT, request_ticket(scope)).await
-        && sample.ticket.branch == order.ticket.branch
+        && let Ok(Ok(sample)) = timeout(FENCE_SAMPLE_TIMEOUT, catalog.acquire_ticket(scope)).await
+        && sample.get_grant().ticket.branch == order.ticket.branch
     {
-        order.fence = raise_fence(sample.fence.clamp(order.fence, time));
+        let fence = build_order(&sample).fence;
+        order.fence = fence.clamp(order.fence, order.ticket.time);
     }
     Ok((Arc::new(held), order, form))
 }
@@ -146,11 +126,11 @@ impl Acquisition {
         admission: Arc<Admission>,
         times: Arc<Mutex<TicketTimes>>,
         scope: TicketScope,
-        instants: RequestInstants,
+        arrived_at: Option<Instant>,
     ) -> Self {
         let (sender, receiver) = oneshot::channel();
         let task = async move {
-            let result = acquire_ticket(&translator, &times, scope, instants).await;
+            let result = acquire_ticket(&translator, &times, scope, arrived_at).await;
             drop(sender.send(result.clone()));
             if let Ok((held, ..)) = result {
                 admission.record_ticket(&held.get_grant());
@@ -178,19 +158,16 @@ impl TicketRequest {
 
     fn new(client: &Client, scope: TicketScope, is_reserved: bool) -> Arc<Self> {
         let (translator, times) = (client.0.translator.clone(), client.0.ticket_times.clone());
-        let instants = RequestInstants {
-            sent_at: find_send_instant(),
-            arrived_at: get_arrival_interval().map(|arrival| arrival.start),
-        };
+        let arrived_at = get_arrival_interval().map(|arrival| arrival.start);
         Arc::new(Self {
             acquisition: Mutex::new(Acquisition::start(
                 translator.clone(),
                 client.0.admission.clone(),
                 times.clone(),
                 scope.clone(),
-                instants,
+                arrived_at,
             )),
-            instants,
+            arrived_at,
             signature: build_signature(),
             translator,
             admission: client.0.admission.clone(),
@@ -224,7 +201,7 @@ impl TicketRequest {
             self.admission.clone(),
             self.times.clone(),
             self.scope.clone(),
-            self.instants,
+            self.arrived_at,
         );
     }
 }

@@ -11,7 +11,7 @@ use coravel_catalog_raft::storage::run_blocking;
 use coravel_catalog_state::{DiscardList, LogCommand, validate_ticket_request};
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{Command, Mutation, Operation, Refusal};
-use coravel_protocol::ticket::{SendTime, Ticket, TicketGrant, TicketOrder, TicketScope};
+use coravel_protocol::ticket::{Ticket, TicketGrant, TicketOrder, TicketScope};
 use coravel_types::{GatewayId, Identity};
 use std::sync::Arc;
 use std::time::Instant;
@@ -27,7 +27,6 @@ pub fn issue_ticket(
     gateway: GatewayId,
     scope: &TicketScope,
     gateway_unix_ms: Option<u64>,
-    send_time: Option<SendTime>,
     queue_age_ms: Option<u32>,
 ) -> Result<Result<TicketGrant, Refusal>, CatalogFailure> {
     let leadership = get_leadership(replica)?;
@@ -44,15 +43,10 @@ pub fn issue_ticket(
         .date_ticket(gateway_unix_ms, tickets.created_at.elapsed())?;
     let resources = Resource::list_for_scope(gateway.hospital, scope);
     let catalog_time = leadership.clock.get_ticket_time();
-    let mut queue = tickets.queue.lock();
-    let time = queue.issue_ticket(gateway, resources, catalog_time, Instant::now());
-    let send_time = send_time.map_or(time, |send_time| send_time.compute_upper_bound(time));
-    let last_send_time =
-        tickets
-            .send_history
-            .lock()
-            .record_ticket(gateway.hospital, scope, time, send_time);
-    drop(queue);
+    let time = tickets
+        .queue
+        .lock()
+        .issue_ticket(gateway, resources, catalog_time, Instant::now());
     Ok(Ok(TicketGrant {
         ticket: Ticket {
             branch: tickets.branch,
@@ -62,7 +56,6 @@ pub fn issue_ticket(
         map_version: map.version,
         queue_age_ms,
         date_unix_ms,
-        last_send_time,
     }))
 }
 

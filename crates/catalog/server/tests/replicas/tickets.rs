@@ -205,8 +205,7 @@ async fn mutation_is_dated_before_its_commit_ends() {
 #[tokio::test]
 async fn only_a_gateway_gets_a_ticket_and_a_forged_one_is_refused() {
     let (cluster, writer) = start_writer().await;
-    let request =
-        CatalogRequest::AcquireTicket(TicketScope::Bucket(BUCKET.into()), None, None, None);
+    let request = CatalogRequest::AcquireTicket(TicketScope::Bucket(BUCKET.into()), None, None);
     let (endpoint, leader) = (
         cluster.create_endpoint(Identity::Admin),
         cluster.find_leader().await,

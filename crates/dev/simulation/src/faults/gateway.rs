@@ -61,10 +61,6 @@ impl Requester for Request {
         let arrival_time = *self.arrival_time.lock();
         arrival_time..arrival_time
     }
-
-    fn find_send_instant(&self) -> Option<Instant> {
-        Some(*self.arrival_time.lock())
-    }
 }
 
 fn build_error(status: u16, code: &str, message: String) -> S3Error {

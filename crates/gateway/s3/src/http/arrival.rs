@@ -99,8 +99,6 @@ pub(super) struct ArrivalClock {
     waiting_since: Option<Instant>,
     /// The start of the earliest stall that may have delayed the current request.
     stalled_at: Option<Instant>,
-    /// The start of the current request, plus the time for which the gateway has waited for its bytes.
-    sent_at: Instant,
     has_read: bool,
 }
 
@@ -116,22 +114,12 @@ impl ArrivalClock {
             drained_at: None,
             waiting_since: None,
             stalled_at: None,
-            sent_at: now,
             has_read: false,
         }
     }
 
     pub fn get_arrival_interval(&self) -> Range<Instant> {
         self.arrived_at..self.served_at
-    }
-
-    pub fn get_send_instant(&self) -> Instant {
-        self.sent_at
-    }
-
-    /// Call when a request's header has been parsed.
-    pub fn record_header(&mut self) {
-        self.sent_at = Instant::now();
     }
 
     /// Counts the stalls of `upload_monitor` too, until the response.
@@ -158,13 +146,6 @@ impl ArrivalClock {
             },
         ) = (Instant::now(), read.unread_data);
         let received_at = read.started_at - age;
-        if let Some(waiting_since) = self.waiting_since {
-            let wait = received_at.saturating_duration_since(waiting_since.max(self.sent_at));
-            // A socket that is full again was empty only because the gateway had blocked its sender.
-            if !may_block_sender || wait > MAX_READ_GAP {
-                self.sent_at += wait;
-            }
-        }
         let is_old = now - received_at > FENCE_TOLERANCE;
         // A blocked sender's first window probe carries data, and renews the kernel's time after
         // about 250 ms. So the gateway's own record of its stalls dates a full socket.
@@ -244,20 +225,6 @@ mod tests {
         clock.record_empty_socket();
         sleep(duration).await;
         read_socket(clock, UnreadData::default())
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn request_counts_as_sent_after_the_waits_that_its_client_caused() {
-        let mut clock = start_clock();
-        sleep(SECOND).await;
-        clock.record_header();
-        read_after_wait(&mut clock, SECOND).await;
-        assert!(clock.get_send_instant().elapsed().is_zero());
-        clock.record_empty_socket();
-        sleep(SHORT_PAUSE).await;
-        read_socket(&mut clock, FULL_SOCKET);
-        read_after_wait(&mut clock, SECOND).await;
-        assert_eq!(clock.get_send_instant().elapsed(), SHORT_PAUSE);
     }
 
     #[tokio::test(start_paused = true)]

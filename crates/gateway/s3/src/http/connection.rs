@@ -136,10 +136,6 @@ impl Requester for HttpRequester {
         self.arrival.lock().get_arrival_interval()
     }
 
-    fn find_send_instant(&self) -> Option<Instant> {
-        Some(self.arrival.lock().get_send_instant())
-    }
-
     fn record_date(&self, unix_ms: u64) {
         *self.date_unix_ms.lock() = Some(unix_ms);
     }
@@ -313,7 +309,6 @@ impl HttpServer {
         let activity = Arc::new(());
         let serve_request = async |pending: PendingRequest<'_>| {
             let activity = activity.clone();
-            requester.arrival.lock().record_header();
             interim_response
                 .send_omitted_continue(pending.get_request())
                 .await;

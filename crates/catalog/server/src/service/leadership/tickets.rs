@@ -1,6 +1,5 @@
 //! The open tickets of one leader's term.
 
-use crate::send_history::SendHistory;
 use crate::ticket_queue::{Resource, TicketQueue};
 use coravel_catalog_state::StateMachine;
 use coravel_protocol::catalog::CommandOutcome;
@@ -22,8 +21,6 @@ pub struct Tickets {
     pub branch: BranchId,
     pub created_at: Instant,
     pub queue: Mutex<TicketQueue<oneshot::Sender<()>>>,
-    /// Locked only while `queue` is, so that it has the tickets in their order.
-    pub send_history: Mutex<SendHistory>,
 }
 
 impl Tickets {
@@ -35,7 +32,6 @@ impl Tickets {
             branch,
             created_at,
             queue: Mutex::new(TicketQueue::new(last_time, created_at)),
-            send_history: Mutex::default(),
         }
     }
 
