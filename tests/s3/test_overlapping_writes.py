@@ -126,7 +126,7 @@ def test_stalled_copy_undoes_no_write_that_followed_its_last_byte(cluster, s3, b
 
 def test_stalled_put_undoes_no_upload_that_its_gateway_has_slowed(cluster, s3, bucket):
     """The open connection stands for a proxy that hides the first client's disconnect."""
-    path, contents = f"/{bucket}/k", [b"stalled", generate_bytes(64 << 20)]
+    path, contents = f"/{bucket}/k", [b"stalled", generate_bytes(100 << 20)]
     gateways, clients = cluster.list_processes(role="gateway"), [RawClient(cluster, index) for index in range(2)]
     heads = [
         client.encode_head("PUT", path, client.sign_v4("PUT", path, {"content-length": str(len(content))}))
@@ -136,13 +136,12 @@ def test_stalled_put_undoes_no_upload_that_its_gateway_has_slowed(cluster, s3, b
         stalled.sendall(heads[0] + contents[0][:-1])
         with contextlib.ExitStack() as stall:
             with cluster.pause_processes(cluster.list_processes(role="node")):
-                sending = pool.submit(upload.sendall, heads[1] + contents[1][:-1])
-                time.sleep(0.5)
+                sending = pool.submit(upload.sendall, heads[1] + contents[1])
+                time.sleep(0.8)
                 stall.enter_context(cluster.pause_processes(gateways[:1]))
                 stalled.sendall(contents[0][-1:])
                 time.sleep(0.3)
             sending.result()
-            upload.sendall(contents[1][-1:])
             assert read_response(upload).outcome == (200, None)
         assert read_response(stalled).status == 503
     check_object(s3, bucket, "k", contents[1])
