@@ -7,7 +7,7 @@ And a repair that was behind its deadline had no more than 3% of a disk that rea
 
 ## The disk
 
-Twelve nodes share one virtio disk with ext4, on 32 otherwise idle vCPUs. These figures are from threads that use direct I/O, without Coravel, in four sandboxes.
+Twelve nodes share one virtio disk with ext4, on 32 otherwise idle vCPUs. These figures are from threads that use direct I/O, without Coravel, on four virtual machines.
 
 | | MB/s |
 |---|---|
