@@ -3,6 +3,7 @@
 import ctypes
 import fcntl
 import hashlib
+import json
 import os
 import re
 import shutil
@@ -10,6 +11,7 @@ import signal
 import socket
 import struct
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -355,3 +357,22 @@ def test_replacement_needs_space_for_small_stripes():
             "operator", "replace", "op5", "--with", "new", "--config", cluster.description["admin_config"]
         )
         check_outcome(result.returncode != 0, result.stdout)
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        pytest.param("gateway --clients 64", id="gateway"),
+        pytest.param("node --gateways 8 --sync-delay-ms 20 --clients 400", id="nodes"),
+        pytest.param("catalog --gateways 16 --clients 2048", id="catalog"),
+        pytest.param("catalog --gateways 16 --clients 2048 --zipf-key-count 10000", id="hot_keys"),
+    ],
+)
+def test_write_overload_keeps_goodput_and_refuses_quickly(arguments):
+    command = [sys.executable, Path(__file__).with_name("measure_overload.py"), BINARY, *arguments.split()]
+    output = subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=600, check=True).stdout
+    print(output)
+    figures = json.loads(output)
+    _, refusal_p99_ms, _ = figures["refusal_p50_p99_max_ms"]
+    is_stable = figures["election_count"] == 0 and figures["recovery_s"] <= 5
+    check_outcome(figures["goodput_percent"] >= 90 and float(refusal_p99_ms) <= 1000 and is_stable, output)
