@@ -3,7 +3,7 @@
 **Question.** After the changes of [uneven-machines.md](uneven-machines.md) and [overload.md](overload.md), are the rebuild and the read p99 within twice their limits, and does the load that collapsed the catalog still do so?
 The first and the last depend on hundreds of uneven machines. [The earlier runs](#earlier-runs) follow this one.
 
-**Answer.** No: the rebuild took **2.4 and 2.5 times** its limit, where it took 2.75, and the read p99 **3.5 and 2.8 times** its limit. The steady rate is within 1.8 times. The catalog no longer collapses.
+**Answer.** No: the rebuild took **2.4 and 2.5 times** its limit, where it took 2.75, and the read p99 **3.5 and 2.8 times** its limit. The steady rate is within 1.8 times. The catalog did not collapse. That does not prove a cure, because the old build was not run here, and [did not repeat its collapse](#third-run) on fewer machines.
 
 ## Setup
 
