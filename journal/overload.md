@@ -83,6 +83,19 @@ None of these runs had an election or a 500. Uploads of 1 MiB or more had no run
 Slow disks commit both pending entries together, so a remainder after one entry is normal, which I had not expected. Two early results were artefacts. New nodes with slow
 disks become faster for a minute, which showed 200% of the peak. Nodes that share the gateways' CPUs starve, because upload threads yield to refusals.
 
+### On an idle machine
+
+Commit 5203f1a3 on a Zen 5, one run each, for 60 s. The four ran at once, each on 8 cores of its own. They are the cases of `test_write_overload_*` in `tests/s3/long_known_issues.py`. None had a 500.
+
+| Bottleneck | Peak, PUTs a second | Goodput | Refusals: p99 | Normal after | Elections |
+|---|---|---|---|---|---|
+| Five replicas on one CPU | 2,905 | 97% | 0.64 s | 1 s | 0 |
+| The same, with Zipf keys | 2,189 | **45%** | **4.2 s** | 3 s | **1** |
+| Nodes with 20 ms syncs | 674 | **74%** | 4 ms | 2 s | 0 |
+| One gateway on one CPU | 1,957 | **61%** | **59 s**, and half of the requests got no answer | **Over 12 s** | 0 |
+
+The testers' three loads then gave 1,467 of 1,765 PUTs a second on 32,000 connections without an election, no collapse on slow nodes, and a GET p99 of 10 ms beside 128 DeleteObjects.
+
 ## What the first version showed
 
 Bounded entries alone did not keep the leader. The deletions waited over 10 s, and their gateway reported the leader as unreachable. One

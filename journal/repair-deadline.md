@@ -32,12 +32,25 @@ All are indications: single runs unless stated, on a machine at a load average o
 **CPU.** The starved test, on two cores with eight busy threads, restores 5.5 MB/s and passes. It had 3.2. Its urgent variant restores 20 MB/s.
 
 **A killed node during a loaded rebuild**, scaled to four cores and tmpfs: 32 reads and 4 uploads a second of 15 MB. Three alternating pairs. A run has 65 to 126 reads, so its p99 is its slowest or second slowest.
-The second binary also has other changes of that day. The full-size case was not repeated.
+The second binary also has other changes of that day. 
 
 | Urgent batches run as | Read p99, ms | Upload p99, ms | Helpers' cores at the priority of reads |
 |---|---|---|---|
 | Reads | 226, 125, 90 | 896, 610, 647 | 0.76, 0.99, 0.75 |
 | Priority repairs | 85, 39, 75 | 390, 506, 232 | 0.45, 0.42, 0.43 |
+
+**One fault during the [full load's rebuild](../docs/reference/performance.md#method)**, with commit 5203f1a3 on 32 idle Zen 5 vCPUs and tmpfs. That machine is faster than the Zen 3 on which
+[a killed node gave 186 to 238 ms](where-a-read-spends-its-time.md#a-failure-during-the-rebuild), and the old build did not run on it, so these figures show no gain. The fault comes 1.5 s after the operator's loss, and lasts 6 s.
+Each cell has three runs, with the p99 of the 303 to 328 reads of the next 4 s, in ms.
+
+| Process | Killed | Paused |
+|---|---|---|
+| A node | 56, 72, 56 | 59, 82, 59 |
+| A follower | 58, 91, 55 | 62, 57, 62 |
+| The leader | 674, 647, 634 | 643, 559, 639 |
+| A gateway, whose load the other three have from the start | 77, 57, 55 | 74, 52, 50 |
+
+No read failed. Uploads failed only on the faulty gateway, and in the last round of two runs: 23 and 11. The second time the tmpfs was found full, after eight rounds of uploads. Two such rounds on a new cluster had no failure.
 
 **Simulated disks and links** of 25 MB/s, with one target and open-loop reads. The last column had shortened constants, so that the backlog was overdue.
 
