@@ -1,6 +1,6 @@
 # What separates 0.10.0 from its speed goals
 
-**Problem.** On 32 Zen 3 vCPUs, release 0.10.0 meets four of its nine goals for one machine ([method and all runs](../docs/reference/performance.md)). This entry has the distance to the others,
+**Problem.** On 32 Zen 3 vCPUs, commit a7e351bf of release 0.10.0 meets four of its nine goals for one machine ([all runs](figures-0.10.md#against-release-060)). This entry has the distance to the others,
 the obstacles and the next designs. The analyses of [0.9.0](figures-0.9.md#the-cpu-budget-of-090) and [0.8.0](figures-0.9.md#the-analysis-of-080-which-led-to-the-page-cache) are with their figures.
 
 ## The distance
