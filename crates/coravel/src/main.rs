@@ -134,6 +134,7 @@ impl Command {
 }
 
 fn run_in_runtime(command: Command) -> Result<()> {
+    coravel_service::disable_core_dumps()?;
     coravel_service::raise_open_file_limit()?;
     let mut builder = if command.needs_worker_threads() {
         Builder::new_multi_thread()

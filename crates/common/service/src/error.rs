@@ -12,6 +12,8 @@ pub enum ServiceError {
     SignalHandler(io::Error),
     #[error("cannot raise the limit on open files: {0}")]
     OpenFileLimit(io::Error),
+    #[error("cannot disable core dumps: {0}")]
+    CoreDumps(io::Error),
     #[error(transparent)]
     Credentials(#[from] coravel_pki::PkiError),
     #[error(transparent)]

@@ -19,7 +19,7 @@ pub use logging::{LogConfig, LogFormat, flush_log, initialize_logging};
 pub use metrics::MetricsRegistry;
 pub use monitoring::serve_monitoring;
 pub use panics::{install_panic_hook, isolate_panics};
-pub use process::{TerminationSignals, raise_open_file_limit};
+pub use process::{TerminationSignals, disable_core_dumps, raise_open_file_limit};
 pub use process_record::ProcessRecorder;
 pub use readiness::{ProblemKind, Readiness};
 pub use renewal::{CredentialsReloader, describe_expiry, register_certificate_expiry};

@@ -5,7 +5,9 @@ use procfs::process::Process;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::{counter::ConstCounter, gauge::ConstGauge};
-use rustix::process::{Resource, getrlimit, setrlimit};
+use rustix::process::{
+    DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit,
+};
 use std::fmt;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -14,6 +16,21 @@ pub fn raise_open_file_limit() -> Result<(), ServiceError> {
     let mut limit = getrlimit(Resource::Nofile);
     limit.current = limit.maximum;
     setrlimit(Resource::Nofile, limit).map_err(|error| ServiceError::OpenFileLimit(error.into()))
+}
+
+/// A core dump would contain keys and plaintext. Linux ignores a limit of 0 bytes if it pipes the
+/// dump to a program, and starts no dump at a limit of 1 byte. Below a hard limit of 0, as in the
+/// systemd units, the process becomes non-dumpable, which also closes its `/proc` files to its user.
+pub fn disable_core_dumps() -> Result<(), ServiceError> {
+    let limit = Rlimit {
+        current: Some(1),
+        maximum: Some(1),
+    };
+    match getrlimit(Resource::Core).maximum {
+        Some(0) => set_dumpable_behavior(DumpableBehavior::NotDumpable),
+        _ => setrlimit(Resource::Core, limit),
+    }
+    .map_err(|error| ServiceError::CoreDumps(error.into()))
 }
 
 /// SIGTERM and SIGINT. After `install`, neither ends the process by itself.
@@ -82,4 +99,16 @@ fn encode_metric(
 ) -> fmt::Result {
     let name = format!("process_{name}");
     metric.encode(encoder.encode_descriptor(&name, help, None, metric.metric_type())?)
+}
+
+#[test]
+fn process_with_a_hard_core_limit_of_zero_becomes_non_dumpable() {
+    let limit = Rlimit {
+        current: Some(0),
+        maximum: Some(0),
+    };
+    setrlimit(Resource::Core, limit).unwrap();
+    disable_core_dumps().unwrap();
+    let behavior = rustix::process::dumpable_behavior().unwrap();
+    assert_eq!(behavior, DumpableBehavior::NotDumpable);
 }
