@@ -7,6 +7,7 @@ use super::segment_lru::SegmentLru;
 use coravel_runtime::private_file::{create_directory, open_file};
 use coravel_types::SegmentId;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -23,8 +24,8 @@ pub(super) type FileIndex = Arc<Mutex<SegmentLru<()>>>;
 
 pub(super) struct CacheDirectory {
     path: PathBuf,
-    /// Holds the lock.
-    handle: File,
+    /// Holds the lock. `None` while the directory cannot be opened.
+    handle: Option<File>,
     index: FileIndex,
     /// Returns the bytes that the cache may add, or the negative of those that it must free.
     measure_free_space: fn(&Path) -> io::Result<i64>,
@@ -51,6 +52,8 @@ fn measure_free_space(path: &Path) -> io::Result<i64> {
 }
 
 fn lock_directory(path: &Path) -> io::Result<File> {
+    // The creation would report a directory on a failed disk as an existing file.
+    path.try_exists()?;
     create_directory(path)?;
     let handle = File::open(path)?;
     handle.try_lock().map_err(|error| match error {
@@ -60,11 +63,24 @@ fn lock_directory(path: &Path) -> io::Result<File> {
     Ok(handle)
 }
 
+/// Returns whether `error` comes from a failed device or file system, and not from a wrong setting.
+fn is_disk_failure(error: &io::Error) -> bool {
+    use Errno as E;
+    matches!(
+        Errno::from_io_error(error),
+        Some(E::IO | E::BADMSG | E::UCLEAN | E::NXIO | E::NODEV | E::NOTCONN | E::STALE)
+    )
+}
+
 impl CacheDirectory {
-    /// Creates and locks the directory. The index is empty until `index_files`.
+    /// Creates and locks the directory. The index is empty until `index_files`. On a failed disk,
+    /// each later change tries again.
     pub fn open(path: PathBuf, capacity: u64) -> io::Result<Self> {
         Ok(Self {
-            handle: lock_directory(&path)?,
+            handle: match lock_directory(&path) {
+                Err(error) if is_disk_failure(&error) => None,
+                result => Some(result?),
+            },
             path,
             index: Arc::new(Mutex::new(SegmentLru::new(capacity))),
             measure_free_space,
@@ -98,16 +114,19 @@ impl CacheDirectory {
         result
     }
 
-    /// Creates, locks and indexes the directory again if it has been deleted or replaced.
+    /// Creates, locks and indexes the directory again if it has been deleted or replaced, or has failed.
     fn reopen_if_replaced(&mut self) -> io::Result<()> {
         let get_identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
-        let expected = get_identity(self.handle.metadata()?);
-        if fs::metadata(&self.path).is_ok_and(|metadata| get_identity(metadata) == expected) {
+        if let Some(Ok(expected)) = self.handle.as_ref().map(File::metadata)
+            && fs::metadata(&self.path).is_ok_and(|it| get_identity(it) == get_identity(expected))
+        {
             return Ok(());
         }
         self.index.lock().clear_segments();
-        self.handle = lock_directory(&self.path)?;
-        tracing::warn!(directory = %self.path.display(), "the cache directory was deleted or replaced");
+        // An open handle would keep a failed disk from being unmounted.
+        self.handle = None;
+        self.handle = Some(lock_directory(&self.path)?);
+        tracing::warn!(directory = %self.path.display(), "the cache directory was deleted, replaced or unusable");
         self.index_files()
     }
 
@@ -205,8 +224,13 @@ impl CacheDirectory {
         result
     }
 
-    pub fn remove_files_durably(&self, segments: &[SegmentId]) -> io::Result<()> {
-        self.remove_files(segments).and(self.handle.sync_all())
+    pub fn remove_files_durably(&mut self, segments: &[SegmentId]) -> io::Result<()> {
+        // A failed eviction of other files must not prevent the removal.
+        let reopening = self.reopen_if_replaced();
+        match &self.handle {
+            Some(handle) => self.remove_files(segments).and(handle.sync_all()),
+            None => reopening,
+        }
     }
 }
 

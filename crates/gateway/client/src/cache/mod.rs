@@ -197,7 +197,8 @@ impl StripeCache {
 
 impl Client {
     /// Makes later reads use a cache of `memory_bytes`, and of `disk`: a directory and its capacity
-    /// in bytes. Fails if the directory is unusable or locked, or if the client has a cache. Blocks.
+    /// in bytes. Fails if the directory is locked, or is unusable on a working disk, or if the client
+    /// has a cache. Blocks.
     pub fn open_cache(&self, memory_bytes: u64, disk: Option<(PathBuf, u64)>) -> io::Result<()> {
         let cache = Arc::new(StripeCache::open(memory_bytes, disk)?);
         let result = self.0.cache.set(cache);
