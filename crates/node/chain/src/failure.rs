@@ -35,6 +35,7 @@ pub fn convert_store_error(error: StoreError) -> NodeFailure {
         }
         StoreError::TooManyOpenFiles
         | StoreError::Io(_)
+        | StoreError::DetachedExtent { .. }
         | StoreError::DiskFailed { .. }
         | StoreError::DataDirectory { .. } => NodeFailure::Unavailable {
             reason: error.to_string(),

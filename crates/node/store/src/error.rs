@@ -21,6 +21,9 @@ pub enum StoreError {
     TooManyOpenFiles,
     #[error("disk I/O failed: {0}")]
     Io(io::Error),
+    /// The disk has stored the write, but in a file that no longer has the extent's name.
+    #[error("another program has deleted or replaced the extent {path}")]
+    DetachedExtent { path: String },
     #[error("the disk accepts no writes until the node restarts: {reason}")]
     DiskFailed { reason: String },
     #[error("a different projection of segment {segment} is already stored")]

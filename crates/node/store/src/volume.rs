@@ -154,6 +154,9 @@ impl Volume {
     pub fn check_repairable(&self, size: u64, has_quarantine: bool) -> Result<(), StoreError> {
         if has_quarantine {
             self.check_space(size, self.reserve_bytes / 2)
+        } else if size > 0 && self.has_allocation_error.load(Relaxed) {
+            // The helpers would send what the disk then refuses. `probe_allocation` ends this.
+            Err(StoreError::DiskFull)
         } else {
             self.check_writable(size)
         }
@@ -291,9 +294,9 @@ impl Volume {
     pub fn record_error(&self, error: StoreError) -> StoreError {
         match error {
             StoreError::Corrupt { .. } => self.corruption_count.fetch_add(1, Relaxed),
-            StoreError::Io(_) | StoreError::TooManyOpenFiles => {
-                self.io_error_count.fetch_add(1, Relaxed)
-            }
+            StoreError::Io(_)
+            | StoreError::TooManyOpenFiles
+            | StoreError::DetachedExtent { .. } => self.io_error_count.fetch_add(1, Relaxed),
             _ => return error,
         };
         tracing::warn!(%error, "a disk operation failed");

@@ -184,7 +184,7 @@ impl GroupWriter {
         self.log.unindexed_bytes += size;
         self.group.volume.unindexed_bytes.fetch_add(size, Relaxed);
         let (class, path) = (self.get_class(), self.group.format_path(name));
-        if let Err(error) = file.commit_blocks(class, start, parts, path).await {
+        if let Err(error) = file.commit_blocks(class, start, parts, &path).await {
             self.log.open_extent = None;
             self.record_entries(
                 locations
@@ -193,7 +193,10 @@ impl GroupWriter {
             );
             // The records may be readable and not durable, so a recovery should not adopt them.
             self.try_write_index().await;
-            return Err(error.into());
+            return Err(match error.kind() {
+                io::ErrorKind::NotFound => StoreError::DetachedExtent { path },
+                _ => error.into(),
+            });
         }
         let entries = locations.into_iter();
         self.record_entries(entries.map(|(segment, location)| Entry::Put(segment, location)));

@@ -3,7 +3,7 @@
 use crate::faults::{assert_readable, upload_projections};
 use crate::fixture::{Fixture, Projection};
 use coravel_store::{Presence, ProjectionStore, StoreError};
-use coravel_types::WorkClass;
+use coravel_types::{DiskHealth, GroupId, WorkClass};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -79,4 +79,23 @@ async fn erasure_overwrites_the_record_in_a_replaced_extent() {
         .await
         .unwrap();
     assert!(!has_key_block());
+}
+
+#[tokio::test]
+async fn deleted_extents_of_many_groups_do_not_fail_the_disk() {
+    let fixture = Fixture::new().await;
+    let generate_projections = |counter| {
+        (0..20).map(move |group| Projection::generate_in(GroupId(group), counter, 1000, 1))
+    };
+    for projection in generate_projections(0) {
+        projection.upload_to(&fixture.store).await.unwrap();
+        fs::remove_file(fixture.find_stored(&projection).find_file().unwrap()).unwrap();
+    }
+    for projection in generate_projections(1) {
+        projection.upload_to(&fixture.store).await.unwrap_err();
+    }
+    assert_eq!(fixture.store.get_status().health, DiskHealth::Healthy);
+    for projection in generate_projections(1) {
+        projection.upload_to(&fixture.store).await.unwrap();
+    }
 }

@@ -441,6 +441,21 @@ async fn write_without_space_makes_the_disk_full_despite_its_free_blocks() {
 }
 
 #[tokio::test]
+async fn disk_that_refuses_writes_has_no_space_for_repairs_until_a_probe_succeeds() {
+    let mut node = SimulatedStore::new(14);
+    let store = node.reopen_store().await;
+    let stored = upload_projections(&store, &[20_000]).await;
+    let projection = Projection::generate(9, 20_000, 9);
+    node.device.inject_fault(Fault::NoSpace, 0);
+    projection.upload_to(&store).await.unwrap_err();
+    let result = store.check_record_space(&[projection.header]);
+    assert!(matches!(result, Err(StoreError::DiskFull)), "{result:?}");
+    store.check_record_space(&[stored[0].header]).unwrap();
+    store.probe_allocation().await;
+    store.check_record_space(&[projection.header]).unwrap();
+}
+
+#[tokio::test]
 async fn read_only_file_system_opens_as_a_failed_disk_and_serves_reads() {
     let mut node = SimulatedStore::new(15);
     let projections = upload_projections(&node.reopen_store().await, &[20_000]).await;
