@@ -140,7 +140,7 @@ impl Monitor {
             false => repair.unrecoverable_count.max(counts.unrecoverable_count),
         };
         let mut unrecoverable_objects = Vec::new();
-        if repair.unrecoverable_count > 0 {
+        if repair.unrecoverable_count > 0 || counts.unrecoverable_count > 0 {
             unrecoverable_objects = self.sample_unrecoverable_objects(&view, &groups)?;
         }
         let mut processes = view.summarize_processes(scope, wall_clock_ms)?;

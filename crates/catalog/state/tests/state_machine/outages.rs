@@ -85,6 +85,7 @@ fn outage_is_listed_and_logged_without_a_lease() {
         let listed_losses = Vec::from_iter(status.losses.iter().map(|status| status.loss));
         assert_eq!(listed_losses, losses);
         assert_eq!(status.unreadable_segment_count, u64::from(is_fenced));
+        assert_eq!(status.unrecoverable_objects.len(), usize::from(is_fenced));
 
         leader.run_without_lease(1, &list_nodes(0..6), &lost_nodes, is_fenced);
         let starts = losses.iter().copied().map(EventKind::LossStarted);
