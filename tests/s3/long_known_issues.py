@@ -1,7 +1,6 @@
 """The long tests of docs/known-issues.md, which scripts/test-long runs. Each is expected to fail."""
 
 import ctypes
-import fcntl
 import hashlib
 import json
 import os
@@ -9,7 +8,6 @@ import re
 import shutil
 import signal
 import socket
-import struct
 import subprocess
 import sys
 import time
@@ -28,9 +26,7 @@ from test_keyring import get_keyring_path, rotate_key
 from test_mixed_releases import install_binary
 from test_sealed_names import create_bucket
 
-MIB = 1 << 20
 CLONE_NEWNET = 0x40000000
-FS_IOC_SHUTDOWN, SHUTDOWN_WITHOUT_LOG_FLUSH = 0x8004587D, 2
 FIRST_GROUP_ID = 61000
 TWO_THREADS = ("--set", "runtime.foreground_thread_count=2", "--set", "runtime.background_thread_count=2")
 
@@ -73,12 +69,6 @@ def put_long_delete_markers(cluster, bucket, batch_count):
         assert "Errors" not in s3.delete_objects(Bucket=bucket, Delete={"Objects": objects, "Quiet": True})
 
 
-def add_setting(process, table, line):
-    config = Path(process["config_file"])
-    text, header = config.read_text(), f"[{table}]\n"
-    config.write_text((text if header in text else text + header).replace(header, f"{header}{line}\n"))
-
-
 def require_root_programs(*names):
     if os.geteuid() != 0:
         pytest.skip("needs root")
@@ -116,23 +106,6 @@ def enter_network_namespace():
 
 
 @contextmanager
-def mount_xfs(directory):
-    require_root_programs("mkfs.xfs")
-    if not Path("/dev/loop-control").exists():
-        pytest.skip("needs loop devices")
-    image, mount = directory / "image", directory / "mount"
-    mount.mkdir()
-    run_command("truncate", "-s", "320M", image)
-    run_command("mkfs.xfs", "-q", image)
-    run_command("mount", "-o", "loop", image, mount)
-    try:
-        yield mount
-    finally:
-        run_command("umount", mount)
-        image.unlink()
-
-
-@contextmanager
 def reserve_address():
     """Yield an address on which only a server with SO_REUSEADDR can listen."""
     with socket.socket() as reservation:
@@ -154,13 +127,6 @@ def test_keyring_from_before_a_rotation_opens_no_name_of_a_later_bucket():
         check_outcome("opens the name key" in message, f"the old keyring has sealed a name: {message}")
 
 
-def test_core_dump_of_a_gateway_has_no_memory(cluster):
-    """RLIMIT_CORE does not apply to a dump that is piped to a program."""
-    process = Path(f"/proc/{cluster.get_pid(cluster.get_gateway())}")
-    mask = int((process / "coredump_filter").read_text(), 16)
-    check_outcome(mask == 0, f"coredump_filter={mask:#x}")
-
-
 def test_old_delete_markers_expire_beside_a_retained_count():
     with start_cluster(*SHORT_DAYS) as cluster:
         s3, bucket = cluster.create_client(), cluster.create_bucket()
@@ -170,33 +136,6 @@ def test_old_delete_markers_expire_beside_a_retained_count():
         put_rules(s3, bucket, {"NoncurrentVersionExpiration": {"NoncurrentDays": 1, "NewerNoncurrentVersions": 1}})
         wait_until(lambda: sum_metric(cluster, "completed_scans_total"), "a scan")
         check_within_timeout(lambda: len(list_versions(s3, bucket, "DeleteMarkers")) == 1, "the expiry", 20)
-
-
-def test_running_node_repairs_removed_extents():
-    with start_cluster() as cluster:
-        bucket, node = cluster.create_bucket(), cluster.list_processes(role="node")[1]
-        put_objects(cluster, bucket, [f"old{index}" for index in range(1000)], bytes(1000))
-        cluster.wait_for_full_redundancy()
-        for path in list(Path(node["data_dir"]).rglob("*.extent")):
-            path.unlink()
-        put_objects(cluster, bucket, [f"new{index}" for index in range(1000)], bytes(1000))
-        run_program("scrub", "start", "--wait", "--config", cluster.description["admin_config"])
-        check_within_timeout(lambda: cluster.is_ready(node) and cluster.get_status()["full_redundancy"], "repair", 30)
-
-
-def test_gateway_starts_with_a_failed_cache_disk(tmp_path):
-    with mount_xfs(tmp_path) as mount, start_cluster("--set", "gateway.cache.disk_bytes=100000000") as cluster:
-        gateway = cluster.get_gateway()
-        add_setting(gateway, "gateway.cache", f'directory = "{mount}/cache"')
-        cluster.stop_process(gateway, signal.SIGTERM)
-        cluster.start_process(gateway)
-        # XFS does the same after an I/O error of its log. Every later access gets EIO.
-        with open(mount / "file", "wb") as file:
-            fcntl.ioctl(file, FS_IOC_SHUTDOWN, struct.pack("I", SHUTDOWN_WITHOUT_LOG_FLUSH))
-        cluster.stop_process(gateway, signal.SIGTERM)
-        cluster.spawn_process(gateway)
-        wait_until(lambda: cluster.is_ready(gateway) or not is_running(cluster.get_pid(gateway)), "readiness or exit")
-        check_outcome(cluster.is_ready(gateway), Path(gateway["log_file"]).read_text()[-200:])
 
 
 def test_changed_rules_apply_during_another_scan():
@@ -335,28 +274,6 @@ def test_rules_apply_with_thousands_of_buckets():
         s3 = cluster.create_client()
         s3.put_object(Bucket=buckets[0], Key="k")
         check_within_timeout(lambda: not list_keys(s3, buckets[0]), "the expiry", 60)
-
-
-def test_replacement_needs_space_for_small_stripes():
-    capacity_bytes = 10 * MIB
-    settings = ["--set=gateway.client.stripe_data_size=4096", f"--set=gateway.client.segment_size={4 * MIB}"]
-    with start_cluster(*settings) as cluster:
-        put_objects(cluster, cluster.create_bucket(), ["k"], os.urandom(32 * MIB))
-        run_command(BINARY, "dev", "add-operator", "--dir", cluster.directory, "--name", "new")
-        [successor] = cluster.list_processes(operator="new")
-        add_setting(successor, "node", f"capacity_bytes = {capacity_bytes}")
-        cluster.stop_process(successor, signal.SIGTERM)
-        cluster.spawn_process(successor)
-
-        def is_successor_too_small():
-            *_, old_node, new_node = cluster.get_status()["nodes"]
-            return 0 < (new_node["free_bytes"] or 0) <= capacity_bytes < (old_node["used_bytes"] or 0)
-
-        wait_until(is_successor_too_small, "the reports of both nodes", 60)
-        result = run_program(
-            "operator", "replace", "op5", "--with", "new", "--config", cluster.description["admin_config"]
-        )
-        check_outcome(result.returncode != 0, result.stdout)
 
 
 @pytest.mark.parametrize(

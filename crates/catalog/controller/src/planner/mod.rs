@@ -6,6 +6,7 @@
 mod adoption;
 mod capacity;
 mod consequences;
+mod group_size;
 mod health;
 mod hosts;
 mod membership;
@@ -29,6 +30,8 @@ use coravel_catalog_state::{
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
 use coravel_protocol::head::{PlacementMap, has_catalog_lease};
 use coravel_types::{CatalogHostId, ClusterMap, CommitIndex, Identity, NodeId, SignedRevocation};
+use group_size::StripeSample;
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 /// The command to log, or `None` if the map already is as requested.
@@ -112,6 +115,7 @@ pub(crate) struct MapEdit<'a> {
     map: ClusterMap,
     header: Header,
     maintenance_nodes: BTreeSet<NodeId>,
+    stripe_sample: OnceCell<StripeSample>,
 }
 
 impl<'a> MapEdit<'a> {
@@ -121,6 +125,7 @@ impl<'a> MapEdit<'a> {
             map: ClusterMap::clone(&view.state.map),
             header: view.state.header,
             maintenance_nodes,
+            stripe_sample: OnceCell::new(),
         }
     }
 

@@ -1,28 +1,14 @@
 //! The one rule by which groups move: a node receives a group only if the greater of its reported
 //! and its estimated usage, plus what it lacks of that group, is within its fill limit.
 
+use super::group_size::StripeSample;
 use super::health::ClusterHealth;
 use super::{MapEdit, tracks_unassigned_groups};
 use crate::placement::{CopyLimits, NodeCopyLimit};
 use coravel_catalog_state::{find_held_slot, list_stopping_nodes};
 use coravel_protocol::command::Refusal;
-use coravel_types::{GroupId, MIN_COLUMN_COUNT, NodeId, OperatorId, Slot};
+use coravel_types::{GroupId, NodeId, OperatorId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
-
-/// The most that a record's header and its rounding to a block add to a projection.
-const RECORD_OVERHEAD_BYTES: usize = 384 + 4095;
-/// The key stripe, the last data stripe and the recovery record, which even one byte needs.
-const MIN_STRIPE_COUNT: usize = 3;
-/// `live_bytes` is that of the shortest slot. The longest has 0.9% more in full default stripes.
-const LONGEST_SLOT_PERCENT: u128 = 102;
-
-/// Returns the most that a small projection of `slot` occupies beyond its part of `live_bytes`.
-/// A slot's blocks exceed the shortest slot's by a constant, not by a share.
-fn compute_projection_overhead(slot: Slot) -> u128 {
-    let sizes = Slot::ALL.map(|slot| slot.get_block_size(MIN_COLUMN_COUNT));
-    let excess = sizes[slot.to_index()] - sizes.into_iter().min().unwrap_or_default();
-    (RECORD_OVERHEAD_BYTES + MIN_STRIPE_COUNT * excess) as u128
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum FillLimit {
@@ -185,8 +171,8 @@ impl MapEdit<'_> {
 
     fn estimate_group_bytes(&self, group: GroupId, slot: Slot) -> u128 {
         let summary = self.view.state.groups.get(group);
-        u128::from(summary.live_bytes) * LONGEST_SLOT_PERCENT / 100
-            + u128::from(summary.live_count) * compute_projection_overhead(slot)
+        let sample = (self.stripe_sample).get_or_init(|| StripeSample::read(self.view));
+        sample.estimate_stored_bytes(summary.live_count, summary.live_bytes, slot)
     }
 
     /// Returns what node `id` will store once it has copied the groups that it already owns.

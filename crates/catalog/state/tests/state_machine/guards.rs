@@ -368,6 +368,36 @@ fn replacement_needs_space_for_the_whole_records_of_small_objects() {
 }
 
 #[test]
+fn replacement_needs_space_for_the_blocks_of_small_stripes() {
+    // The small stripes are in the oldest objects, in the newest, or in all.
+    for small_indexes in [0..40, 40..80, 0..80] {
+        let (mut harness, mut size) = (Harness::with_size(1, 1), 0);
+        let map = harness.catalog.machine.get_map();
+        for index in 0..80 {
+            let mut object = harness.writer.build_manifest(&map, &[0], 4 << 20);
+            let geometry = &mut object.manifest.segments[0].descriptor.geometry;
+            if small_indexes.contains(&index) {
+                *geometry = Geometry::from_sizes(4096, 4 << 20, 300).unwrap();
+            }
+            size += geometry.get_projection_size(Slot::ALL[5]) as u64;
+            let operation = build_put(&format!("{index}"), &object, Precondition::None);
+            harness.mutate_now(operation).unwrap();
+        }
+        harness.add_operator(6, None, 1);
+        for (disk_bytes, expected) in [(size, false), (size + size / 20, true)] {
+            let health = ClusterHealth {
+                disk_bytes: [(build_node_id(6, 0), disk_bytes)].into(),
+                ..ClusterHealth::default()
+            };
+            let (old, new) = (OperatorId(5), OperatorId(6));
+            let command = AdminCommand::CheckReplacement { old, new };
+            let outcome = run_admin_command(&harness, command, &health);
+            assert_eq!(outcome.is_ok(), expected, "{small_indexes:?} {outcome:?}");
+        }
+    }
+}
+
+#[test]
 fn node_that_may_offer_the_fourth_slot_is_not_revoked() {
     let mut leader = Leader::new();
     leader.send_reports_except(&[]);
