@@ -91,6 +91,10 @@ pub struct GapRange {
     /// store wrong bytes without reporting them.
     #[n(3)]
     pub has_source_failure: bool,
+    /// `Some(true)` if that repair's search of the stripes reached its limit. A gateway, which
+    /// authenticates each stripe, may still read the segment.
+    #[n(4)]
+    pub is_undecided: Option<bool>,
 }
 
 /// One step from the ranges of the stream's previous report to the current ones. The previous

@@ -57,6 +57,8 @@ pub enum ItemOutcome {
     Received(ReceivedRange),
     /// Every block of a whole projection arrived, and the digest is not the writer's.
     DigestMismatch,
+    /// No combination of the sources' blocks had the writer's digest, but too many were left to test.
+    Undecided,
     /// A node of the source lacks a block of this item, or refuses it.
     Failed(AttributedFault),
 }

@@ -111,7 +111,7 @@ fn get_outcome_label(failure: AttemptFailure) -> &'static str {
             HelperFault::Refused => "refused",
         },
         AttemptFailure::MissingStripe => "no_projection",
-        AttemptFailure::DigestMismatch => "digest_mismatch",
+        AttemptFailure::DigestMismatch | AttemptFailure::Undecided => "digest_mismatch",
         AttemptFailure::Local => "local_error",
     }
 }
@@ -222,7 +222,7 @@ impl BatchTask {
         let result = match outcome {
             Some(ItemOutcome::Stored) => Ok(()),
             Some(ItemOutcome::Failed(fault)) => Err(AttemptFailure::Source(fault)),
-            Some(ItemOutcome::DigestMismatch) => {
+            Some(outcome @ (ItemOutcome::DigestMismatch | ItemOutcome::Undecided)) => {
                 tracing::warn!(segment = %id, ?method, "discarded a repair with the wrong digest");
                 let sources = match method {
                     RepairMethod::WholeProjections(source) => std::slice::from_ref(source),
@@ -231,7 +231,10 @@ impl BatchTask {
                 for &node in sources.iter().flat_map(Source::list_nodes) {
                     self.context.verifications.add_request(node, id);
                 }
-                Err(AttemptFailure::DigestMismatch)
+                Err(match outcome {
+                    ItemOutcome::Undecided => AttemptFailure::Undecided,
+                    _ => AttemptFailure::DigestMismatch,
+                })
             }
             Some(ItemOutcome::Received(_)) => unreachable!("the item was a whole projection"),
             None => Err(AttemptFailure::MissingStripe),

@@ -26,7 +26,8 @@ struct Candidate {
 
 /// Keeps only the blocks' hashes during the search, and then fetches the selected blocks again.
 /// If no combination within the limits has the writer's digest, it returns the fault of a source
-/// that was busy, unreachable or stalled, or else `DigestMismatch`.
+/// that was busy, unreachable or stalled. Otherwise it returns `DigestMismatch` if no combination
+/// remains, and `Undecided` if one may.
 pub(crate) async fn restore_by_search<Io: StripeIo>(
     io: &Io,
     segment: SegmentDescriptor,
@@ -68,16 +69,20 @@ pub(crate) async fn restore_by_search<Io: StripeIo>(
         for mut candidates in candidates {
             discard_refuted_candidates(&mut candidates);
             ambiguous_count += usize::from(candidates.len() > 1);
-            if candidates.is_empty() || ambiguous_count > MAX_AMBIGUOUS_STRIPE_COUNT {
-                return build_failure(transient_fault);
+            if candidates.is_empty() {
+                return build_failure(transient_fault, ItemOutcome::DigestMismatch);
+            } else if ambiguous_count > MAX_AMBIGUOUS_STRIPE_COUNT {
+                return build_failure(transient_fault, ItemOutcome::Undecided);
             }
             stripes.push(candidates);
         }
     }
     let hasher = ProjectionHasher::new(segment.to_header(slot));
-    let search = io.run_in_background(move || select_blocks(stripes, hasher, expected?));
-    let Some(selection) = search.await.flatten() else {
-        return build_failure(transient_fault);
+    let expected = expected.expect("every stripe has a candidate");
+    let search = io.run_in_background(move || select_blocks(stripes, hasher, expected));
+    let selection = match search.await.unwrap_or(Err(ItemOutcome::Undecided)) {
+        Ok(selection) => selection,
+        Err(outcome) => return build_failure(transient_fault, outcome),
     };
     let hashes = Vec::from_iter(selection.iter().map(|candidate| candidate.hash));
     let source_mask = selection
@@ -87,14 +92,17 @@ pub(crate) async fn restore_by_search<Io: StripeIo>(
     let mut sources = Vec::from_iter(source_indexes.map(|index| sources[index]));
     sources.sort_by_key(|source| failed_sources.contains(source));
     let outcome = restore_by_stripes(io, segment, slot, &sources, Some(&hashes)).await?;
-    outcome.map_or_else(|| build_failure(transient_fault), Ok)
+    outcome.map_or_else(
+        || build_failure(transient_fault, ItemOutcome::DigestMismatch),
+        Ok,
+    )
 }
 
-fn build_failure(transient_fault: Option<AttributedFault>) -> Result<ItemOutcome, BatchError> {
-    match transient_fault {
-        Some(fault) => Err(BatchError::Source(fault)),
-        None => Ok(ItemOutcome::DigestMismatch),
-    }
+fn build_failure(
+    transient_fault: Option<AttributedFault>,
+    outcome: ItemOutcome,
+) -> Result<ItemOutcome, BatchError> {
+    transient_fault.map_or(Ok(outcome), |fault| Err(BatchError::Source(fault)))
 }
 
 fn add_candidate(candidates: &mut Vec<Candidate>, candidate: Candidate) {
@@ -123,7 +131,7 @@ fn select_blocks(
     stripes: Vec<Vec<Candidate>>,
     hasher: ProjectionHasher,
     expected: Digest,
-) -> Option<Vec<Candidate>> {
+) -> Result<Vec<Candidate>, ItemOutcome> {
     let ambiguous = Vec::from_iter((0..stripes.len()).filter(|&index| stripes[index].len() > 1));
     let mut search = Search {
         stripes: &stripes,
@@ -133,13 +141,16 @@ fn select_blocks(
         step_count: 0,
     };
     // Damage is usually contiguous, so the combinations with few changes of source go first.
-    (0..=ambiguous.len()).find(|&count| search.find_selection(&ambiguous, u32::MAX, count))?;
+    if !(0..=ambiguous.len()).any(|count| search.find_selection(&ambiguous, u32::MAX, count)) {
+        return Err(match search.step_count > MAX_STEP_COUNT {
+            true => ItemOutcome::Undecided,
+            false => ItemOutcome::DigestMismatch,
+        });
+    }
     let selection = search.selection.into_iter().zip(stripes);
-    Some(
-        selection
-            .map(|(index, mut candidates)| candidates.swap_remove(index))
-            .collect(),
-    )
+    Ok(selection
+        .map(|(index, mut candidates)| candidates.swap_remove(index))
+        .collect())
 }
 
 struct Search<'a> {

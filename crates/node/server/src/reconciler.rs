@@ -339,7 +339,13 @@ impl RepairHost for NodeContext {
     fn record_outcome(&self, segment: SegmentId, outcome: RepairOutcome) {
         self.update_planner(|planner| match outcome {
             RepairOutcome::Stored => planner.remove_pending(segment),
-            RepairOutcome::Unrecoverable { has_source_failure } => {
+            RepairOutcome::Unrecoverable {
+                has_source_failure,
+                is_undecided,
+            } => {
+                if has_source_failure {
+                    planner.set_undecided(segment, is_undecided);
+                }
                 planner.record_failure(segment, RepairFailure::Unrecoverable, has_source_failure)
             }
             RepairOutcome::Failed => planner.record_failure(segment, RepairFailure::Other, false),

@@ -57,6 +57,8 @@ impl From<CopyState> for Holding {
 pub(super) struct Evidence {
     holdings: [Holding; SLOT_COUNT],
     pub has_source_failure: bool,
+    /// Whether a repair with a source failure has tested every combination of its sources.
+    has_conclusive_failure: bool,
 }
 
 impl Evidence {
@@ -107,7 +109,7 @@ impl Evidence {
             - usize::from(self.holdings.contains(&Holding::Damaged));
         let has_quorum = self.count_reachable_projections() >= ROW_COUNT;
         let is_listed = self.is_exact() && !self.holdings.contains(&Holding::Unknown);
-        if max_count < ROW_COUNT || (self.has_source_failure && is_listed && !has_quorum) {
+        if max_count < ROW_COUNT || (self.has_conclusive_failure && is_listed && !has_quorum) {
             Readability::Unrecoverable
         } else if has_quorum && !self.has_source_failure {
             Readability::Readable
@@ -196,25 +198,29 @@ struct Source {
 }
 
 impl Source {
-    /// Also returns whether the segment's repair has had a source failure.
-    fn find_holding(&self, position: IndexPosition) -> (Holding, bool) {
+    /// Also returns whether the segment's repair has had a source failure, and is undecided.
+    fn find_holding(&self, position: IndexPosition) -> (Holding, bool, bool) {
         let record = &self.record;
         if position.index > self.last_index {
-            return (Holding::Absent, false);
+            return (Holding::Absent, false, false);
         } else if position.index > record.listed_through {
             let holding = if position.index > self.acknowledged_after {
                 Holding::IfAcknowledged
             } else {
                 Holding::Unknown
             };
-            return (holding, record.has_omitted_failure);
+            return (holding, record.has_omitted_failure, false);
         }
         let range = record
             .ranges
             .get(record.ranges.partition_point(|range| range.end <= position));
         match range.filter(|range| range.start <= position) {
-            Some(range) => (range.copy.into(), range.has_source_failure),
-            None => (Holding::Stored, false),
+            Some(range) => (
+                range.copy.into(),
+                range.has_source_failure,
+                range.is_undecided == Some(true),
+            ),
+            None => (Holding::Stored, false, false),
         }
     }
 
@@ -265,9 +271,11 @@ impl GroupCoverage {
             let mut evidence = Evidence {
                 holdings: [Holding::Absent; _],
                 has_source_failure: false,
+                has_conclusive_failure: false,
             };
             for (index, source) in self.sources.iter().enumerate() {
-                let (mut holding, mut has_source_failure) = source.find_holding(start);
+                let (mut holding, mut has_source_failure, is_undecided) =
+                    source.find_holding(start);
                 for gap in named_gaps.get(&(start, index)).into_iter().flatten() {
                     holding = holding.min(gap.copy.into());
                     has_source_failure |= gap.has_source_failure;
@@ -275,6 +283,7 @@ impl GroupCoverage {
                 let best = &mut evidence.holdings[source.slot.to_index()];
                 *best = holding.max(*best);
                 evidence.has_source_failure |= has_source_failure;
+                evidence.has_conclusive_failure |= has_source_failure && !is_undecided;
             }
             match intervals
                 .last_mut()

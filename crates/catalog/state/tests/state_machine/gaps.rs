@@ -111,6 +111,7 @@ fn build_range(segments: &[LiveSegment], copy: CopyState) -> GapRange {
         end: IndexPosition::from_segment(segments.last().unwrap()).get_successor(),
         copy,
         has_source_failure: false,
+        is_undecided: None,
     }
 }
 
@@ -395,6 +396,23 @@ fn segment_with_three_damaged_copies_is_unverified_until_its_repair_ends() {
     );
     leader.send_owner_ranges(0, &[]);
     assert_eq!(leader.count_affected_segments(), (0, 0));
+}
+
+#[test]
+fn segment_is_unverified_while_its_repairs_are_undecided() {
+    let mut leader = Leader::new();
+    let segments = leader.put_live_segments("b", &[0]);
+    leader.send_reports_except(&[]);
+    for (slot, copy) in [(0, Damaged), (1, Damaged), (5, Absent)] {
+        let range = GapRange {
+            is_undecided: Some(true),
+            ..add_source_failure(build_range(&segments, copy))
+        };
+        leader.send_owner_ranges(slot, &[range]);
+    }
+    assert_eq!(leader.list_affected_objects(), build_listing([("b", true)]));
+    leader.send_owner_ranges(5, &[add_source_failure(build_range(&segments, Absent))]);
+    assert_eq!(leader.count_affected_segments(), (1, 0));
 }
 
 #[test]

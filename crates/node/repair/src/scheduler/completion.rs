@@ -446,6 +446,7 @@ impl Scheduler {
             }
             // A repair by stripes is the last resort, unless a helper has returned during it.
             _ => {
+                entry.history.is_undecided = failure == AttemptFailure::Undecided;
                 let old_nodes = std::mem::take(&mut entry.history.stripe_nodes);
                 let nodes = self.list_group_sources(id.group, now).list_usable_nodes();
                 if nodes.is_subset(&old_nodes) {
@@ -470,11 +471,12 @@ impl Scheduler {
     }
 
     pub(super) fn park_unrecoverable_segment(&mut self, id: SegmentId, now: Instant) {
-        let has_source_failure = self
-            .queue
-            .get_segment(id)
-            .is_some_and(|entry| entry.history.has_source_failure());
-        self.park_segment(id, RepairOutcome::Unrecoverable { has_source_failure }, now);
+        let history = self.queue.get_segment(id).map(|entry| &entry.history);
+        let outcome = RepairOutcome::Unrecoverable {
+            has_source_failure: history.is_some_and(|history| history.has_source_failure()),
+            is_undecided: history.is_some_and(|history| history.is_undecided),
+        };
+        self.park_segment(id, outcome, now);
     }
 
     /// The segment holds no capacity until a helper returns, the map changes or a backoff passes.

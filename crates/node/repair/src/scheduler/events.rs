@@ -71,6 +71,8 @@ pub enum RepairEvent {
 pub enum AttemptFailure {
     Source(AttributedFault),
     DigestMismatch,
+    /// A search of the stripes reached its limit.
+    Undecided,
     /// In a repair by stripes, no source had one of them.
     MissingStripe,
     /// The target's own disk or map is at fault, so another source would fail too.
@@ -126,6 +128,8 @@ pub enum RepairOutcome {
     Unrecoverable {
         /// False if helpers were only unreachable, which shows nothing about their projections.
         has_source_failure: bool,
+        /// See `GapRange::is_undecided`.
+        is_undecided: bool,
     },
     Failed,
 }

@@ -18,6 +18,8 @@ pub(super) struct AttemptHistory {
     pub stripe_nodes: BTreeSet<NodeId>,
     /// Whether a repair by stripes has had the wrong digest.
     pub has_stripe_mismatch: bool,
+    /// Whether the last repair by stripes ended with `AttemptFailure::Undecided`.
+    pub is_undecided: bool,
     /// Nodes that cannot serve this segment.
     excluded_nodes: Vec<NodeId>,
     /// Sources whose result had the wrong digest.

@@ -68,10 +68,14 @@ impl<'a> MockIo<'a> {
             .then_some([stripe as u8, error])
     }
 
-    fn run_search(&self) -> Result<bool, HelperFault> {
+    fn compute_outcome(&self) -> Result<ItemOutcome, BatchError> {
         let sources = list_chains();
         let search = restore_by_search(self, build_segment(), TARGET_SLOT, &sources);
-        match search.now_or_never().unwrap() {
+        search.now_or_never().unwrap()
+    }
+
+    fn run_search(&self) -> Result<bool, HelperFault> {
+        match self.compute_outcome() {
             Ok(outcome) => Ok(matches!(outcome, ItemOutcome::Stored)),
             Err(BatchError::Source(fault)) => Err(fault.fault),
             Err(error) => panic!("{error}"),
@@ -191,6 +195,18 @@ fn many_interleaved_wrong_stripes_are_restored() {
         is_restored,
         "known issue: the search ends at MAX_STEP_COUNT"
     );
+}
+
+#[test]
+fn search_is_undecided_only_if_combinations_remain() {
+    // Each stripe has four intact blocks.
+    let is_wrong = |stripe, slot| usize::from(stripe) % 2 == slot;
+    let outcome = MockIo::new(Some(5), &is_wrong).compute_outcome();
+    assert!(matches!(outcome, Ok(ItemOutcome::Undecided)), "{outcome:?}");
+    // Stripe 9 has three.
+    let outcome = MockIo::new(Some(5), &|stripe, slot| stripe == 9 && slot < 2).compute_outcome();
+    let is_mismatch = matches!(outcome, Ok(ItemOutcome::DigestMismatch));
+    assert!(is_mismatch, "{outcome:?}");
 }
 
 #[test]

@@ -307,6 +307,15 @@ impl<Handle> Planner<Handle> {
         }
     }
 
+    /// Qualifies the source failure of a pending segment.
+    pub fn set_undecided(&mut self, segment: SegmentId, is_undecided: bool) {
+        if let Some(repair) = self.pending.get(&segment) {
+            self.update_gap(segment.group, repair.position, |state| {
+                state.is_undecided = is_undecided;
+            });
+        }
+    }
+
     /// Records the result of reading the copy of a pending segment.
     pub fn record_verification(&mut self, segment: SegmentId, copy: CopyState) {
         if let Some(repair) = self.pending.get(&segment) {

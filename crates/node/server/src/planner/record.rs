@@ -33,6 +33,8 @@ pub struct GapState {
     pub failure: Option<RepairFailure>,
     /// Whether any repair has lacked helpers after one of them failed to serve the segment.
     pub has_source_failure: bool,
+    /// Of the last such repair.
+    pub is_undecided: bool,
 }
 
 impl GapState {
@@ -42,6 +44,7 @@ impl GapState {
             schedule: Schedule::Due,
             failure: None,
             has_source_failure: false,
+            is_undecided: false,
         }
     }
 
@@ -268,13 +271,18 @@ impl GapRecord {
             copy: gap.state.copy,
             has_source_failure: gap.state.has_source_failure
                 && gap.state.failure == Some(RepairFailure::Unrecoverable),
+            is_undecided: gap.state.is_undecided.then_some(true),
         });
         let mut ranges = ranges.peekable();
         std::iter::from_fn(move || {
             let mut range = ranges.next()?;
             while let Some(next) = ranges.next_if(|next| {
-                (next.start, next.copy, next.has_source_failure)
-                    == (range.end, range.copy, range.has_source_failure)
+                *next
+                    == GapRange {
+                        start: range.end,
+                        end: next.end,
+                        ..range
+                    }
             }) {
                 range.end = next.end;
             }

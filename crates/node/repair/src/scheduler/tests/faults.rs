@@ -13,7 +13,8 @@ fn segments_without_four_helpers_hold_nothing_and_resume_with_the_helper() {
     assert_eq!(model.count_running_segments(), 0);
     assert!(model.pending.values().all(|outcome| *outcome
         == Some(RepairOutcome::Unrecoverable {
-            has_source_failure: false
+            has_source_failure: false,
+            is_undecided: false
         })));
     model.set_behavior(&list_nodes(0), Behavior::Serving(HELPER_SPEED));
     model.run_for(0.3);
@@ -109,7 +110,8 @@ fn irreparable_segment_stops_no_batch_and_disjoint_damage_is_repaired_by_stripes
         [(
             irreparable,
             Some(RepairOutcome::Unrecoverable {
-                has_source_failure: true
+                has_source_failure: true,
+                is_undecided: false
             })
         )]
     );
