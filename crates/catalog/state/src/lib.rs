@@ -27,6 +27,7 @@ mod meta_rows;
 mod protection_reads;
 mod query;
 mod records;
+mod restarts;
 mod rollbacks;
 mod row_ranges;
 mod snapshot;

@@ -414,6 +414,10 @@ pub struct KeyPeriodPage {
     /// Before this date, the bucket may have had keys that neither a version nor a period names.
     #[n(2)]
     pub history_start_unix_ms: u64,
+    /// The dates of the mutations before and after the query's date, if a restore or a rollback may
+    /// have lost commits between them. The second is `None` if no mutation has followed.
+    #[n(3)]
+    pub lost_period: Option<(u64, Option<u64>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -68,6 +68,7 @@ pub struct Restore<'a> {
     /// The keys of `periods` that a page has included.
     planned_keys: BTreeSet<String>,
     history_start_unix_ms: Option<u64>,
+    lost_period: Option<(u64, Option<u64>)>,
     date_lead: Duration,
     /// Whether the cluster's feature level has `VersionChange::AddDeleteMarker`.
     has_marker_command: bool,
@@ -136,6 +137,7 @@ impl<'a> Restore<'a> {
             periods: BTreeMap::new(),
             planned_keys: BTreeSet::new(),
             history_start_unix_ms: None,
+            lost_period: None,
             date_lead: Duration::from_millis(now_unix_ms - own_unix_ms),
             has_marker_command: level >= FeatureLevel::GUARDED_ERASURE,
             stage: Stage::Versions { cursor: None },
@@ -153,6 +155,11 @@ impl<'a> Restore<'a> {
         self.history_start_unix_ms
     }
 
+    /// Returns `KeyPeriodPage::lost_period`. If there is one, the plans may be wrong.
+    pub fn get_lost_period(&self) -> Option<(u64, Option<u64>)> {
+        self.lost_period
+    }
+
     /// Returns how far the catalog's dates are ahead of this host's clock.
     pub fn get_date_lead(&self) -> Duration {
         self.date_lead
@@ -167,6 +174,7 @@ impl<'a> Restore<'a> {
                 cursor,
             };
             let (page, form) = self.client.run_key_query(query).await?;
+            self.lost_period = page.lost_period;
             for period in page.periods {
                 let key = form.open_key(&period.key)?;
                 if key.starts_with(&request.prefix) {

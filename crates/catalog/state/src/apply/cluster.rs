@@ -147,6 +147,7 @@ impl ApplyTransaction {
         if branch != self.state.branch {
             return Ok(());
         }
+        self.confirm_restart(gateway)?;
         let mut confirmations = self.tables.read_gateway_indexes(CONFIRMATIONS_ROW)?;
         confirmations.insert(gateway, self.get_index());
         let key = Key::from_integer(CONFIRMATIONS_ROW.1);
@@ -161,7 +162,7 @@ impl ApplyTransaction {
         restored_unix_ms: u64,
     ) -> RequestResult<()> {
         self.record_restore(restored_unix_ms)?;
-        self.mark_undated_loss();
+        self.start_lost_period()?;
         if self.get_rules().stores_restore_time {
             self.state.header.restored_unix_ms = Some(restored_unix_ms);
         }

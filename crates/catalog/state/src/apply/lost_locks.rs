@@ -95,7 +95,8 @@ impl ApplyTransaction {
         if !self.get_rules().records_lock_digests || record.require_object_lock().is_err() {
             return Ok(());
         }
-        if record.number.0 >= self.tables.find_last_loss(&self.state.header, hospital)?.0 {
+        let lost_at = (self.tables).find_last_possible_loss(&self.state.header, hospital)?;
+        if record.number.0 >= lost_at.0 {
             return Ok(());
         }
         self.edit_lock_history(|history| {

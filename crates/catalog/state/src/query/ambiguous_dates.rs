@@ -64,7 +64,7 @@ impl View {
             lost_until_unix_ms: None,
         };
         let header = &self.state.header;
-        let lost_at = self.tables.find_last_loss(header, hospital)?;
+        let lost_at = self.tables.find_last_possible_loss(header, hospital)?;
         if record.committed_at.unwrap_or(record.named_at) > lost_at {
             return Ok(dates);
         }

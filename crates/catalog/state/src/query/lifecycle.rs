@@ -10,7 +10,7 @@ use coravel_types::{CommitIndex, HospitalId};
 
 impl Tables {
     /// Returns `None` if `bucket` has no rules. A lost commit may have removed or narrowed a rule,
-    /// or protected a version, so rules from before the last known loss are paused.
+    /// or protected a version, so rules from before the last possible loss are paused.
     pub(crate) fn find_lifecycle(
         &self,
         header: &Header,
@@ -25,7 +25,7 @@ impl Tables {
         Ok(Some(LifecycleEntry {
             bucket: bucket.to_owned(),
             revision,
-            is_paused: revision < self.find_last_loss(header, hospital)?,
+            is_paused: revision < self.find_last_lasting_loss(header, hospital)?,
         }))
     }
 }

@@ -191,6 +191,11 @@ impl View {
             periods: Vec::new(),
             cursor: None,
             history_start_unix_ms: self.tables.get_history_start(bucket)?,
+            lost_period: (self.tables).find_lost_period(
+                &self.state.header,
+                hospital,
+                query.date_unix_ms,
+            )?,
         };
         for (row_count, row) in (1..=MAX_SCANNED_PERIOD_COUNT).zip(rows) {
             let (key, period) = row?;

@@ -35,6 +35,7 @@ mod possible_losses;
 mod reachability;
 mod rebuild_tail;
 mod repair_ages;
+mod restarts;
 mod scopes;
 mod simulation;
 mod snapshots;

@@ -1,0 +1,176 @@
+//! A restart of the catalog counts as a loss until the hospital's gateways have reported.
+
+use crate::fixture::*;
+use crate::harness::*;
+use crate::version_harness::*;
+use bytes::Bytes;
+use coravel_catalog_state::{EpochRecord, InternalCommand};
+use coravel_protocol::command::{Command, Operation};
+use coravel_protocol::history::{Branch, BranchId};
+use coravel_protocol::lifecycle::build_rules_setting_name;
+use coravel_protocol::query::{ListKeyPeriods, ListLifecycles, ListRemovals};
+use coravel_protocol::versions::BucketChange;
+use coravel_types::*;
+
+const WRITER: GatewayId = GatewayId {
+    index: GATEWAY.index + 1,
+    ..GATEWAY
+};
+/// That of the harness's tickets.
+const BRANCH: BranchId = BranchId(1);
+
+fn start_catalog() -> VersionHarness {
+    let mut catalog = VersionHarness::with_level(FeatureLevel::GUARDED_ERASURE);
+    catalog.set_versioning(true).unwrap();
+    let registration = Command::RegisterSoftware(SoftwareVersion::get_own());
+    let caller = Identity::Gateway(WRITER);
+    catalog.harness.apply_client(caller, registration).unwrap();
+    catalog.harness.catalog.open_lease(WRITER);
+    start_epoch(&catalog, 0);
+    catalog
+}
+
+/// Elects a leader, which writes the record of the next lease epoch.
+fn start_epoch(catalog: &VersionHarness, restart_epoch: u32) {
+    let (harness, started_unix_ms) = (&catalog.harness, catalog.date_unix_ms);
+    let current = harness.machine.get_head_state().record;
+    let record = EpochRecord {
+        revision: current.map_or(0, |record| record.revision) + 1,
+        restart_epoch,
+        ..EpochRecord::default()
+    };
+    let branches = [BranchId(2), BRANCH].map(|id| {
+        InternalCommand::StartBranch(Branch {
+            id,
+            started_unix_ms,
+        })
+    });
+    for command in branches
+        .into_iter()
+        .chain([InternalCommand::SetEpochRecord(record.into())])
+    {
+        harness.apply_internal(command).unwrap();
+    }
+}
+
+fn confirm_history(catalog: &VersionHarness) {
+    let (gateway, branch) = (WRITER, BRANCH);
+    let command = InternalCommand::ConfirmHistory { gateway, branch };
+    catalog.harness.apply_internal(command).unwrap();
+}
+
+fn find_lost_period(catalog: &VersionHarness, date_unix_ms: u64) -> Option<(u64, Option<u64>)> {
+    let query = ListKeyPeriods {
+        bucket: BUCKET.into(),
+        date_unix_ms,
+        cursor: None,
+    };
+    catalog
+        .harness
+        .run_query(CALLER, query)
+        .unwrap()
+        .lost_period
+}
+
+#[test]
+fn dates_are_ambiguous_after_a_restart_until_the_gateway_confirms() {
+    let mut catalog = start_catalog();
+    let get_lost_until = |catalog: &VersionHarness| {
+        let response = catalog.harness.run_query(CALLER, build_lookup("old"));
+        response.unwrap().lost_until_unix_ms
+    };
+    catalog.put_version("old");
+    let start_unix_ms = catalog.date_unix_ms;
+    catalog.advance_clocks(5000);
+    start_epoch(&catalog, 0);
+    assert_eq!(get_lost_until(&catalog), None);
+
+    start_epoch(&catalog, 1);
+    assert_eq!(get_lost_until(&catalog), Some(u64::MAX));
+    catalog.put_version("new");
+    let end_unix_ms = catalog.date_unix_ms;
+    assert_eq!(get_lost_until(&catalog), Some(end_unix_ms));
+    let periods = [start_unix_ms, start_unix_ms + 1, end_unix_ms]
+        .map(|date| find_lost_period(&catalog, date));
+    assert_eq!(
+        periods,
+        [None, Some((start_unix_ms, Some(end_unix_ms))), None]
+    );
+
+    confirm_history(&catalog);
+    assert_eq!(get_lost_until(&catalog), None);
+    assert_eq!(find_lost_period(&catalog, start_unix_ms + 1), None);
+
+    // The lost period is that of the restart, however late the report is.
+    catalog.advance_clocks(5000);
+    catalog.put_version("new");
+    let report = InternalCommand::RecordRollback(WRITER);
+    catalog.harness.apply_internal(report).unwrap();
+    assert_eq!(find_lost_period(&catalog, start_unix_ms + 1), periods[1]);
+    assert_eq!(find_lost_period(&catalog, end_unix_ms + 1), None);
+}
+
+#[test]
+fn rules_are_paused_from_the_expiry_of_an_unconfirmed_lease_until_its_gateway_confirms() {
+    let mut catalog = start_catalog();
+    let operation = Operation::SetSetting {
+        name: build_rules_setting_name(BUCKET),
+        expected_revision: None,
+        sealed: Some(Bytes::from_static(b"sealed")),
+    };
+    catalog.apply_operation(operation).unwrap();
+    let is_paused = || {
+        catalog
+            .harness
+            .run_query(CALLER, ListLifecycles {})
+            .unwrap()[0]
+            .is_paused
+    };
+    start_epoch(&catalog, 1);
+    assert!(!is_paused());
+    let leases = catalog
+        .harness
+        .machine
+        .get_view()
+        .list_unclosed_leases()
+        .unwrap();
+    let leases = leases
+        .iter()
+        .map(|unclosed| (unclosed.lease.id, unclosed.opened_at));
+    let expiry = InternalCommand::ExpireLeases(leases.collect());
+    catalog.harness.apply_internal(expiry).unwrap();
+    assert!(is_paused());
+    confirm_history(&catalog);
+    assert!(!is_paused());
+}
+
+#[test]
+fn successor_of_a_locked_bucket_that_is_deleted_before_the_confirmation_keeps_its_lost_writes() {
+    for is_confirmed in [false, true] {
+        let mut catalog = start_catalog();
+        catalog
+            .change_bucket(BucketChange::SetObjectLock(None))
+            .unwrap();
+        start_epoch(&catalog, 1);
+        if is_confirmed {
+            confirm_history(&catalog);
+        }
+        let bucket = BUCKET.to_owned();
+        let deletion = Operation::DeleteBucket {
+            bucket: bucket.clone(),
+        };
+        let creation = Operation::CreateBucket {
+            bucket: bucket.clone(),
+            created_unix_ms: 0,
+        };
+        for operation in [deletion, creation] {
+            catalog.apply_operation(operation).unwrap();
+        }
+        let query = ListRemovals {
+            bucket,
+            cursor: None,
+        };
+        let page = catalog.harness.run_query(CALLER, query).unwrap();
+        assert_eq!(page.had_object_lock, (!is_confirmed).then_some(true));
+    }
+}
