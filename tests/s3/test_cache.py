@@ -152,6 +152,20 @@ def test_prefetch_fails_if_small_objects_do_not_fit():
         assert result.returncode == 1 and "segments have been evicted" in result.stderr
 
 
+@pytest.mark.parametrize("tier", ["memory", "disk"])
+def test_prefetch_succeeds_only_if_the_whole_object_is_cached(tier):
+    """A segment that is evicted during its read keeps its last stripes."""
+    with start_cluster("--set", f"gateway.cache.{tier}_bytes=8MiB") as cluster:
+        s3, bucket, exit_statuses = cluster.create_client(), cluster.create_bucket(), set()
+        for margin in [1000, 50_000, 1_000_000]:
+            key, content = f"{margin}/scan", generate_bytes((8 << 20) - margin)
+            s3.put_object(Bucket=bucket, Key=key, Body=content)
+            exit_status = run_prefetch(cluster, f"s3://{bucket}/{key}").returncode
+            assert exit_status == int(count_cached_bytes(cluster, s3, bucket, key, content) < len(content))
+            exit_statuses.add(exit_status)
+        assert exit_statuses == {0, 1}
+
+
 def test_list_of_keys_is_read_despite_an_absent_one(cluster, s3, bucket, tmp_path):
     contents = put_objects(s3, bucket, ["p/ ü 1", "p/unlisted"])
     (tmp_path / "keys").write_text("absent\r\n\r\n ü 1\r\n", encoding="utf-8-sig")

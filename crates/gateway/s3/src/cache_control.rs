@@ -6,7 +6,7 @@
 use crate::audit::AuditLog;
 use crate::{AuditedAction, GatewayConfig, GatewayError};
 use coravel_client::{Client, ListRange, ObjectName, clear_cache_directory};
-use coravel_types::SegmentId;
+use coravel_types::{SegmentDescriptor, SegmentId};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File, Permissions};
@@ -145,16 +145,20 @@ impl PrefetchServer {
         socket.read_to_end(&mut request).await?;
         let result = match serde_json::from_slice(&request)? {
             CacheRequest::Prefetch(request) => self.prefetch_selection(&mut socket, request).await,
-            CacheRequest::Purge { purged_segments } => self
-                .client
-                .purge_cached_segments(&purged_segments)
-                .await
-                .map(|()| 0),
+            CacheRequest::Purge { purged_segments } => {
+                self.purge_segments(&purged_segments).await.map(|()| 0)
+            }
         };
         let result = result
             .map(|disk_bytes| disk_bytes.max(self.memory_bytes))
             .map_err(|error| error.to_string());
         send_reply(&mut socket, PrefetchReply::End(result)).await
+    }
+
+    async fn purge_segments(&self, segments: &[SegmentId]) -> io::Result<()> {
+        self.client.purge_cached_segments(segments).await?;
+        // The catalog no longer names what was erased while this gateway was down, or a lost write.
+        self.client.finish_first_cache_sweep().await
     }
 
     /// Returns the capacity of the cache's directory in bytes.
@@ -205,7 +209,7 @@ impl PrefetchServer {
         bucket: &str,
         prefix: Option<String>,
         keys: &[String],
-    ) -> io::Result<Vec<SegmentId>> {
+    ) -> io::Result<Vec<SegmentDescriptor>> {
         let action = AuditedAction {
             operation: "PrefetchObjects",
             bucket: bucket.into(),
@@ -230,7 +234,7 @@ async fn prefetch_keys(
     client: &Client,
     bucket: &str,
     keys: Vec<String>,
-) -> io::Result<Vec<SegmentId>> {
+) -> io::Result<Vec<SegmentDescriptor>> {
     let prefetch_key = |key: String| async move {
         let name = ObjectName {
             bucket: bucket.into(),
@@ -257,14 +261,18 @@ async fn prefetch_keys(
 #[derive(Default)]
 struct PrefetchedSegments {
     /// The first `checked_count` were cached at the last check.
-    segments: Vec<SegmentId>,
+    segments: Vec<SegmentDescriptor>,
     checked_count: usize,
     evicted_count: usize,
 }
 
 impl PrefetchedSegments {
     /// Checks the list whenever it has doubled, so that the cache's size bounds it.
-    async fn add_segments(&mut self, client: &Client, added: Vec<SegmentId>) -> io::Result<()> {
+    async fn add_segments(
+        &mut self,
+        client: &Client,
+        added: Vec<SegmentDescriptor>,
+    ) -> io::Result<()> {
         self.segments.extend(added);
         if self.segments.len() > 2 * self.checked_count {
             self.count_evictions(client).await?;
@@ -277,8 +285,10 @@ impl PrefetchedSegments {
         let describe_error =
             |error| io::Error::other(format!("cannot update the cache directory: {error}"));
         let disk_bytes = client.flush_cache().await.map_err(describe_error)?;
-        let is_evicted = |segment: &mut SegmentId| !client.is_segment_cached(*segment);
-        self.evicted_count += self.segments.extract_if(.., is_evicted).count();
+        let read_count = self.segments.len();
+        let selection = client.select_cached_segments(std::mem::take(&mut self.segments));
+        self.segments = selection.await?;
+        self.evicted_count += read_count - self.segments.len();
         self.checked_count = self.segments.len();
         Ok(disk_bytes)
     }
@@ -325,7 +335,9 @@ pub async fn purge_cache(config: &GatewayConfig, segments: Vec<SegmentId>) -> io
             .receive_reply()
             .await
     };
-    match tokio::time::timeout(PURGE_TIMEOUT, call).await?? {
+    let reply = tokio::time::timeout(PURGE_TIMEOUT, call).await;
+    let message = "the gateway is still sweeping its cache, or the cache's disk is slow";
+    match reply.map_err(|_| io::Error::other(message))?? {
         PrefetchReply::End(result) => result.map(drop).map_err(io::Error::other),
         PrefetchReply::Object { .. } | PrefetchReply::Evicted { .. } => {
             Err(io::Error::other("the gateway sent a prefetch's reply"))

@@ -88,7 +88,9 @@ impl ReceiptCollector<'_> {
             .collect_erasure_receipt(self.selection, &inventory)
             .await?;
         self.known_keys.extend(receipt.list_lost_keys().cloned());
-        if let Err(error) = purge_cache(&self.config, inventory.list_removed_segments()).await {
+        let mut segments = inventory.list_removed_segments();
+        segments.extend(receipt.list_lost_segments());
+        if let Err(error) = purge_cache(&self.config, segments).await {
             let reason = error.to_string();
             receipt
                 .outstanding

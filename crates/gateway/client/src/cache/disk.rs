@@ -6,10 +6,11 @@ use bytes::Bytes;
 use coravel_runtime::{run_blocking, run_with_timeout};
 use coravel_types::{COLUMN_SIZE, Geometry, SegmentDescriptor, SegmentId};
 use parking_lot::Mutex;
+use rustix::fs::SeekFrom;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -45,6 +46,19 @@ fn locate_stripe(geometry: Geometry, index: usize) -> (u64, usize) {
         .checked_sub(1)
         .map_or(0, |count| get_size(0) + count * get_size(1));
     (offset as u64, get_size(index))
+}
+
+/// A missing data stripe leaves a hole. A missing key stripe, which is smaller than a block, leaves zeros.
+fn is_file_complete(directory: &Path, segment: SegmentDescriptor) -> io::Result<bool> {
+    let (geometry, file) = (
+        segment.geometry,
+        File::open(get_file_path(directory, segment.id))?,
+    );
+    let mut key_stripe = vec![0; locate_stripe(geometry, 0).1];
+    file.read_exact_at(&mut key_stripe, 0)?;
+    let (offset, size) = locate_stripe(geometry, geometry.get_data_stripes().end - 1);
+    let first_hole = rustix::fs::seek(&file, SeekFrom::Hole(0))?;
+    Ok(first_hole >= offset + size as u64 && key_stripe.iter().any(|&byte| byte != 0))
 }
 
 impl DiskTier {
@@ -111,6 +125,20 @@ impl DiskTier {
         while self.changes.capacity() < QUEUE_SIZE / 2 {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
+    }
+
+    /// Returns those of `segments` whose file has every stripe.
+    pub async fn select_complete_segments(
+        &self,
+        mut segments: Vec<SegmentDescriptor>,
+    ) -> io::Result<Vec<SegmentDescriptor>> {
+        let directory = self.path.clone();
+        run_blocking(move || {
+            segments.retain(|&segment| is_file_complete(&directory, segment).unwrap_or(false));
+            segments
+        })
+        .await
+        .map_err(io::Error::other)
     }
 
     pub async fn list_segments(&self) -> io::Result<Vec<SegmentId>> {

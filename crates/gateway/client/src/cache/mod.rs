@@ -26,7 +26,7 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use sweep::Sweeper;
+use sweep::{SweepHistory, Sweeper};
 
 /// The stripes that a read loads at once: its smallest window.
 const READ_AHEAD_COUNT: usize = 2;
@@ -38,6 +38,7 @@ pub(crate) struct StripeCache {
     memory_bytes: u64,
     blocks: BlockPool,
     disk: Option<DiskTier>,
+    sweeps: SweepHistory,
 }
 
 struct CacheState {
@@ -80,6 +81,7 @@ impl StripeCache {
             memory_bytes,
             blocks: BlockPool::default(),
             disk: disk.transpose()?,
+            sweeps: SweepHistory::default(),
         })
     }
 
@@ -211,7 +213,10 @@ impl Client {
     /// Reads the current version of `name` into the cache, and returns its size and the segments
     /// that hold data. It keeps to the speed of the cache's disk, and returns before the last
     /// writes: see `flush_cache`.
-    pub async fn prefetch_object(&self, name: &ObjectName) -> Result<(u64, Vec<SegmentId>)> {
+    pub async fn prefetch_object(
+        &self,
+        name: &ObjectName,
+    ) -> Result<(u64, Vec<SegmentDescriptor>)> {
         let object = self.lookup_object(name).await?;
         let size = object.get_info().size;
         let mut reader = self.read_object(&object, 0..size)?;
@@ -231,15 +236,27 @@ impl Client {
         }
         let segments = object.get_segments().iter();
         let segments = segments.filter(|segment| segment.data_size > 0);
-        Ok((
-            size,
-            segments.map(|segment| segment.descriptor.id).collect(),
-        ))
+        Ok((size, segments.map(|segment| segment.descriptor).collect()))
     }
 
-    /// Returns whether a tier of the cache has a stripe of `segment`.
-    pub fn is_segment_cached(&self, segment: SegmentId) -> bool {
-        (self.0.cache.get()).is_some_and(|cache| cache.contains_segment(segment))
+    /// Returns those of `segments` of which one tier of the cache has every stripe.
+    pub async fn select_cached_segments(
+        &self,
+        mut segments: Vec<SegmentDescriptor>,
+    ) -> io::Result<Vec<SegmentDescriptor>> {
+        let Some(cache) = self.0.cache.get() else {
+            return Ok(Vec::new());
+        };
+        let is_in_memory = |segment: &mut SegmentDescriptor| {
+            let stripe_count = segment.geometry.get_data_stripes().end;
+            let memory = &mut cache.state.lock().memory;
+            (memory.get_segment(segment.id)).is_some_and(|stripes| stripes.len() == stripe_count)
+        };
+        let mut cached = Vec::from_iter(segments.extract_if(.., is_in_memory));
+        if let Some(disk) = &cache.disk {
+            cached.extend(disk.select_complete_segments(segments).await?);
+        }
+        Ok(cached)
     }
 
     /// Waits for the queued writes to the cache's disk. Fails if one has failed since the last call.
@@ -260,6 +277,15 @@ impl Client {
         let (memory_result, disk_result) =
             tokio::join!(sweeper.sweep_memory(), sweeper.sweep_disk());
         memory_result.and(disk_result)
+    }
+
+    /// Like `sweep_cache`, but skips a tier that has been swept since this process started and the
+    /// catalog was last restored.
+    pub async fn finish_first_cache_sweep(&self) -> io::Result<()> {
+        match self.create_sweeper() {
+            Some(sweeper) => sweeper.finish_first_sweep().await,
+            None => Ok(()),
+        }
     }
 
     fn create_sweeper(&self) -> Option<Sweeper> {

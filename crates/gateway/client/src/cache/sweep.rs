@@ -6,7 +6,8 @@
 use super::StripeCache;
 use coravel_protocol::query::{GetVerdicts, Verdict};
 use coravel_rpc::ClusterView;
-use coravel_types::{HospitalId, SegmentId};
+use coravel_types::{CatalogIncarnation, HospitalId, SegmentId};
+use parking_lot::Mutex;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,15 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 /// With `BATCH_INTERVAL`, this limits a tier's sweep to about 0.3% of a catalog core and 50 kB/s.
 const BATCH_SIZE: usize = 1000;
 const BATCH_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The catalog's incarnation at the start of each tier's last complete sweep.
+#[derive(Default)]
+pub(super) struct SweepHistory {
+    memory: Mutex<Option<CatalogIncarnation>>,
+    disk: Mutex<Option<CatalogIncarnation>>,
+    /// Held by `finish_first_sweep`, so that repeated calls share one sweep.
+    first_sweep: tokio::sync::Mutex<()>,
+}
 
 pub(super) struct Sweeper {
     pub cache: Arc<StripeCache>,
@@ -46,22 +56,44 @@ impl Sweeper {
         }
     }
 
+    fn get_incarnation(&self) -> Option<CatalogIncarnation> {
+        Some(self.view.get_map().version.incarnation)
+    }
+
+    pub async fn finish_first_sweep(&self) -> io::Result<()> {
+        let sweeps = &self.cache.sweeps;
+        let _guard = sweeps.first_sweep.lock().await;
+        if *sweeps.memory.lock() != self.get_incarnation() {
+            self.sweep_memory().await?;
+        }
+        if *sweeps.disk.lock() != self.get_incarnation() {
+            self.sweep_disk().await?;
+        }
+        Ok(())
+    }
+
     pub async fn sweep_memory(&self) -> io::Result<()> {
+        let incarnation = self.get_incarnation();
         let segments = self.cache.state.lock().memory.list_segments();
         let purge_batch = |batch: Vec<_>| {
             self.cache.purge_memory(&batch);
             std::future::ready(Ok(()))
         };
-        self.sweep_segments(segments, purge_batch).await
+        self.sweep_segments(segments, purge_batch).await?;
+        *self.cache.sweeps.memory.lock() = incarnation;
+        Ok(())
     }
 
     pub async fn sweep_disk(&self) -> io::Result<()> {
         let Some(disk) = &self.cache.disk else {
             return Ok(());
         };
+        let incarnation = self.get_incarnation();
         let purge_batch = |batch: Vec<_>| async move { self.cache.purge_segments(&batch).await };
         self.sweep_segments(disk.list_segments().await?, purge_batch)
-            .await
+            .await?;
+        *self.cache.sweeps.disk.lock() = incarnation;
+        Ok(())
     }
 
     /// Tries every batch, and returns the first error.

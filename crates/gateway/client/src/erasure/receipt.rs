@@ -94,6 +94,10 @@ impl ErasureReceipt {
     pub fn list_lost_keys(&self) -> impl Iterator<Item = &String> {
         self.lost_segments.iter().map(|(key, _)| key)
     }
+
+    pub fn list_lost_segments(&self) -> impl Iterator<Item = SegmentId> {
+        self.lost_segments.iter().map(|&(_, segment)| segment)
+    }
 }
 
 fn format_node_name(map: &ClusterMap, node: NodeId) -> String {
