@@ -13,7 +13,7 @@ import pytest
 
 from cluster import BINARY, PREVIOUS_BINARY, Cluster, expect_error, run_command, start_cluster, wait_until
 from lifecycle_rules import AFTER_ONE_DAY, put_rules
-from samples import check_object, put_version, set_versioning
+from samples import check_object, put_version, read_time, set_versioning
 from test_erasure import (
     COMPLETE,
     FAILED,
@@ -116,6 +116,39 @@ def test_rollback_of_an_acknowledged_protection_stops_the_catalog(
         if are_nodes_running:
             roll_back_replicas(cluster, cluster.get_gateway())
             wait_until(lambda: has_problem(cluster, "in a rollback of its disks"), "the refusal", timeout_s=60)
+
+
+def test_rollback_of_a_finished_object_restore_stops_the_catalog() -> None:
+    with start_cluster("--gateways", 1) as cluster:
+        s3, bucket = cluster.create_client(), cluster.create_bucket()
+        set_versioning(s3, bucket)
+        put_version(s3, bucket, "scan", b"scan")
+        time = read_time()
+        s3.delete_object(Bucket=bucket, Key="scan")
+        snapshot_replicas(cluster)
+        cluster.run_gateway_command("object", "restore", f"s3://{bucket}", "--to", time)
+        roll_back_replicas(cluster)
+        wait_until(lambda: has_problem(cluster, "in a rollback of its disks"), "the refusal", timeout_s=60)
+
+
+def test_object_restore_refuses_a_time_whose_writes_may_be_lost() -> None:
+    with start_cluster(*SHORT_LEASE) as cluster:
+        s3, bucket, backup_path = cluster.create_client(), cluster.create_bucket(), cluster.directory / "backup"
+        set_versioning(s3, bucket)
+        put_version(s3, bucket, "report", b"draft")
+        cluster.run_admin_command("catalog", "backup", "--output", backup_path)
+        put_version(s3, bucket, "report", b"final")
+        time = read_time()
+        cluster.wait_for_full_redundancy()
+        restore_catalog(cluster, backup_path)
+        put_version(s3, bucket, "report", b"final")
+
+        command = [BINARY, "object", "restore", f"s3://{bucket}", "--config", cluster.get_gateway()["config_file"]]
+        result = subprocess.run([*command, "--to", time], capture_output=True, text=True, timeout=120, check=False)
+        assert result.returncode == 1 and "may have lost the writes" in result.stderr
+        check_object(s3, bucket, "report", b"final")
+        run_command(*command, "--to", result.stderr.split("up to ")[1].split(",")[0])
+        check_object(s3, bucket, "report", b"draft")
 
 
 def test_retried_creation_of_a_locked_bucket_needs_a_settled_head() -> None:

@@ -1,6 +1,7 @@
 //! Catalog requests with failover, hedging and bounded retries.
 
 use crate::Acknowledgements;
+use crate::Urgency;
 use crate::leader_load::LeaderLoad;
 use crate::replica_router::{Relay, ReplicaRouter, Route};
 use crate::retry_policy::RetryPolicy;
@@ -11,6 +12,7 @@ use coravel_protocol::catalog::{
 use coravel_protocol::command::{CatalogPosition, Command, Refusal};
 use coravel_protocol::head::LeaseStatus;
 use coravel_protocol::history::{BranchPosition, CommitHistory};
+use coravel_protocol::query::GetProcess;
 use coravel_protocol::query::{GetPosition, TypedQuery};
 use coravel_protocol::revocation::{RevocationNonce, SignedRevocationList};
 use coravel_protocol::status::{
@@ -276,6 +278,28 @@ impl CatalogClient {
                 .remove_implied_positions(&included.unwrap_or_default());
         }
         Ok(())
+    }
+
+    /// Returns once no catalog that lacks this client's mutations can serve. A process without a
+    /// record of its acknowledgements calls it before it reports success, because nothing else
+    /// would reveal their loss.
+    pub async fn settle_mutations(&self) -> Result<(), CatalogError> {
+        let mut positions = self.acknowledgements.list_positions();
+        positions.retain(|position| position.branch.is_some());
+        if positions.is_empty() {
+            return Ok(());
+        }
+        let query = self.run_settled_query(GetProcess::FROM_THIS_RELEASE, Urgency::Immediate);
+        query.await?;
+        // A rollback may have preceded the settlement.
+        let request = CatalogRequest::ReportPositions(positions.clone(), None);
+        let (IncludedPositions(included), _) =
+            self.send_idempotent(Route::Leader, &request).await?;
+        if included == Some(positions) {
+            return Ok(());
+        }
+        let reason = "a restore or a rollback has lost some of the changes".to_owned();
+        Err(CatalogError::OutcomeUnknown { reason })
     }
 
     pub async fn get_commit_history(&self) -> Result<CommitHistory, CatalogError> {

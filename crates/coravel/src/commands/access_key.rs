@@ -1,6 +1,6 @@
 //! `coravel access-key`.
 
-use super::gateway::GatewayArguments;
+use super::gateway::{GatewayArguments, finish_client};
 use crate::terminal::print_line;
 use anyhow::{Context, Result};
 use clap::{ArgGroup, Args, Subcommand};
@@ -116,7 +116,7 @@ impl AccessKeyCommand {
         | Self::Reset { gateway, .. }) = &self;
         let client = gateway.start_client().await?;
         let result = self.run_with_client(&client).await;
-        client.shut_down().await;
+        finish_client(&client).await?;
         result
     }
 

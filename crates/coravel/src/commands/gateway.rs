@@ -1,7 +1,7 @@
 //! `coravel gateway`, and the argument of commands that act as one of a hospital's gateways.
 
 use crate::server::run_server;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use coravel_admin::{ConfigFile, Role};
 use coravel_client::Client;
@@ -42,8 +42,7 @@ impl GatewayArguments {
         Ok(CommandAudit::open(&self.read_config()?)?)
     }
 
-    /// Returns a client with the gateway's identity and keyring. Call `Client::shut_down` after
-    /// use.
+    /// Returns a client with the gateway's identity and keyring. Call `finish_client` after use.
     pub async fn start_client(&self) -> Result<Client> {
         let (context, config) = self.create_context()?;
         let client = coravel_s3::start_client(&context, &config).await?;
@@ -56,4 +55,10 @@ impl GatewayArguments {
         );
         Ok(client)
     }
+}
+
+/// Fails unless the command's changes are settled.
+pub async fn finish_client(client: &Client) -> Result<()> {
+    let result = client.settle_and_shut_down().await;
+    result.context("cannot confirm that the catalog keeps the changes; repeat the command")
 }

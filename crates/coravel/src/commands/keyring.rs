@@ -1,6 +1,6 @@
 //! `coravel keyring`. No command overwrites a file that has a key which its replacement lacks.
 
-use super::gateway::GatewayArguments;
+use super::gateway::{GatewayArguments, finish_client};
 use crate::terminal::print_line;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
@@ -138,7 +138,7 @@ impl KeyringCommand {
             Self::AcceptLoss { id, gateway } => {
                 let client = gateway.start_client().await?;
                 let result = accept_key_loss(&client, KeyId(id)).await;
-                client.shut_down().await;
+                finish_client(&client).await?;
                 result?;
                 format!(
                     "Declared key {id} lost. If it was the newest key, the gateways are ready after \

@@ -1,6 +1,6 @@
 //! `coravel object restore`.
 
-use super::gateway::GatewayArguments;
+use super::gateway::{GatewayArguments, finish_client};
 use crate::terminal::{format_seconds, print_diagnostic, print_line};
 use anyhow::{Result, bail, ensure};
 use clap::Args;
@@ -50,6 +50,10 @@ fn parse_point_in_time(text: &str) -> Result<u64> {
     Ok(unix_ms + if text.contains('.') { 0 } else { 999 })
 }
 
+fn format_date(unix_ms: u64) -> impl std::fmt::Display {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(unix_ms))
+}
+
 impl Summary {
     /// Returns the line to print, unless the key is unchanged.
     fn record_outcome(&mut self, key: &str, outcome: RestoreOutcome) -> Option<String> {
@@ -97,6 +101,15 @@ async fn restore_keys(
     summary: &mut Summary,
 ) -> Result<Option<u64>> {
     let mut restore = Restore::start(client, request).await?;
+    if let Some((start_unix_ms, end_unix_ms)) = restore.get_lost_period() {
+        let later = end_unix_ms.map(|unix_ms| format!(", or from {} on", format_date(unix_ms)));
+        bail!(
+            "a restore or a rollback of the catalog may have lost the writes before that time, so \
+             nothing is changed: choose a time up to {}{}",
+            format_date(start_unix_ms),
+            later.unwrap_or_default()
+        );
+    }
     if restore.get_date_lead() >= MIN_REPORTED_DATE_LEAD {
         print_diagnostic(format_args!(
             "Warning: --to is compared with the listed dates of versions, and the catalog's date \
@@ -146,12 +159,11 @@ fn check_history_start(start_unix_ms: Option<u64>, time_unix_ms: u64) -> Result<
              record the keys whose versions have all been removed"
         );
     };
-    let start = UNIX_EPOCH + Duration::from_millis(start_unix_ms);
     ensure!(
         start_unix_ms <= time_unix_ms,
         "the result may be incomplete: the catalog cannot name the keys that were deleted without \
          versioning, or lost all of their versions, before {}",
-        humantime::format_rfc3339_millis(start)
+        format_date(start_unix_ms)
     );
     Ok(())
 }
@@ -171,11 +183,12 @@ impl RestoreArguments {
         let client = self.gateway.start_client().await?;
         let mut summary = Summary::default();
         let result = restore_keys(&client, &request, audit.as_ref(), &mut summary).await;
-        client.shut_down().await;
+        let settlement = finish_client(&client).await;
         let audit_result = match audit {
             Some(audit) => audit.close_log().await,
             None => Ok(()),
         };
+        settlement?;
         let Summary {
             restored_count,
             deleted_count,

@@ -326,6 +326,20 @@ impl Client {
         self.0.lease_maintenance.wait().await;
     }
 
+    /// Like `shut_down`, for a process that keeps no record of its acknowledged mutations. Fails
+    /// unless they are settled.
+    pub async fn settle_and_shut_down(&self) -> Result<()> {
+        let result = self
+            .0
+            .monitor
+            .get_view()
+            .get_catalog()
+            .settle_mutations()
+            .await;
+        self.shut_down().await;
+        Ok(result?)
+    }
+
     pub fn get_endpoint(&self) -> &Endpoint {
         self.0.monitor.get_view().get_endpoint()
     }

@@ -1,6 +1,6 @@
 //! `coravel object confirm-locks`.
 
-use crate::commands::gateway::GatewayArguments;
+use crate::commands::gateway::{GatewayArguments, finish_client};
 use crate::terminal::print_line;
 use anyhow::Result;
 use coravel_s3::AuditedAction;
@@ -14,8 +14,9 @@ pub async fn confirm_locks(gateway: &GatewayArguments) -> Result<()> {
     };
     let confirm = |action| async { (action, client.confirm_locks().await) };
     let result = audit.run_action(action, confirm).await;
-    client.shut_down().await;
+    let settlement = finish_client(&client).await;
     audit.close_log().await?;
+    settlement?;
     Ok(print_line(if result?? {
         "Confirmed. Only the locks that are set now protect the hospital's data."
     } else {

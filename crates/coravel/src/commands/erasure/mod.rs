@@ -11,7 +11,7 @@ pub use approval::ApprovalCommand;
 pub use confirmation::confirm_locks;
 
 use super::cache::parse_prefix_url;
-use super::gateway::GatewayArguments;
+use super::gateway::{GatewayArguments, finish_client};
 use super::key_file::read_key_file;
 use crate::terminal::print_line;
 use crate::timestamp::format_unix_seconds;
@@ -125,7 +125,7 @@ impl EraseArguments {
         } else {
             self.run_audited_erasure(&client, &selection).await
         };
-        client.shut_down().await;
+        finish_client(&client).await?;
         result
     }
 
