@@ -10,7 +10,8 @@ use coravel_protocol::query::{GetVerdicts, SampleSegments, Verdict};
 use coravel_protocol::status::{FaultReport, Finding};
 use coravel_rpc::CatalogError;
 use coravel_transport::StreamOptions;
-use coravel_types::{ProjectionVerifier, SegmentDescriptor, WorkClass};
+use coravel_types::{ProjectionVerifier, ROW_COUNT, SegmentDescriptor, WorkClass};
+use futures::future::join_all;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -295,7 +296,11 @@ impl Auditor {
         };
         let finding = match outcome {
             Outcome::Finished(finding) => finding,
-            _ if fault.unanswered_count == MAX_UNANSWERED_COUNT => Finding::Unreadable,
+            _ if fault.unanswered_count == MAX_UNANSWERED_COUNT
+                && self.can_reach_other_owners(target, descriptor).await =>
+            {
+                Finding::Unreadable
+            }
             _ => return Ok(false),
         };
         // A fault is reported again, because it counts only under the node's watermark.
@@ -309,6 +314,21 @@ impl Auditor {
             self.request_check(target, descriptor).await;
         }
         Ok(finding == Finding::Verified)
+    }
+
+    /// Unless four other owners answer, the fault is more likely in this gateway's network.
+    async fn can_reach_other_owners(
+        &self,
+        target: SlotNode,
+        descriptor: SegmentDescriptor,
+    ) -> bool {
+        let map = self.monitor.get_view().get_map();
+        let others = list_owners(&map, descriptor.id.group).filter(|&owner| owner != target);
+        let results = join_all(others.map(|owner| self.monitor.probe_node(owner))).await;
+        let is_answer = |result: &Result<(), TransferError>| {
+            !result.as_ref().is_err_and(TransferError::is_unreachable)
+        };
+        results.into_iter().filter(is_answer).count() >= ROW_COUNT
     }
 
     /// The catalog is told first, because the node lowers its watermark when it checks.
@@ -384,7 +404,7 @@ impl Auditor {
             let outcome = audit.await;
             (transfer, outcome)
         });
-        futures::future::join_all(audits).await
+        join_all(audits).await
     }
 }
 

@@ -38,7 +38,7 @@ pub(crate) enum Observation {
     Answered(Duration),
     /// The node made a projection durable, or stated that it can.
     Writable,
-    /// The node sent nothing while a hedge overtook it.
+    /// The node sent nothing while a hedge overtook it, or its disk does not respond.
     Silent,
     /// The node answered, but did not have valid data.
     LackedData,
@@ -83,6 +83,10 @@ impl TransferError {
             Self::Node(NodeError::Failed(failure)) => Some(failure),
             _ => None,
         }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.get_failure() == Some(&NodeFailure::Busy)
     }
 
     /// Returns whether the node gave no answer at all.
@@ -190,6 +194,9 @@ impl NodeMonitor {
         let result = limit_transfer(limit, async { Ok(call.await?) }).await;
         let observation = match &result {
             Err(error) if error.is_unreachable() => Observation::Unreachable,
+            Err(error) if matches!(request, NodeRequest::Probe) && error.is_busy() => {
+                Observation::Silent
+            }
             _ => Observation::Answered(started_at.elapsed()),
         };
         self.record_observation(target, observation);
@@ -252,15 +259,20 @@ impl NodeMonitor {
         !is_responsive
     }
 
-    /// Succeeds if `target` can store projections.
-    pub async fn probe_node(&self, target: SlotNode) -> Result<DiskIncarnation, TransferError> {
+    /// Succeeds if `target` can store projections, even if its disk is stalled at present.
+    pub async fn probe_node(&self, target: SlotNode) -> Result<(), TransferError> {
         let started_at = Instant::now();
         let options = StreamOptions {
             silence_timeout: PROBE_SILENCE_TIMEOUT.min(self.0.options.silence_timeout),
             ..self.0.options
         };
         let result = self
-            .call_with_options(target, &NodeRequest::Probe, PROBE_TIMEOUT, options)
+            .call_with_options::<DiskIncarnation>(
+                target,
+                &NodeRequest::Probe,
+                PROBE_TIMEOUT,
+                options,
+            )
             .await;
         if result.is_ok() {
             self.record_observation(target, Observation::Writable);
@@ -270,10 +282,14 @@ impl NodeMonitor {
                 table.record_latency(target.node, now - started_at, now);
             }
         }
-        result
+        match result {
+            Err(error) if !error.is_busy() => Err(error),
+            _ => Ok(()),
+        }
     }
 
-    /// Returns whether `target` is known not to answer, or leaves a probe unanswered for a moment.
+    /// Returns whether `target` is known not to answer, leaves a probe unanswered for a moment, or
+    /// has a stalled disk.
     pub async fn check_silence(&self, target: SlotNode) -> bool {
         let is_silent = || {
             !self

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 const FIRST_CHECK_DELAY: Duration = Duration::from_millis(200);
 
 /// Completes once more than `tolerated_count` of `owners` are silent, and a group has a quorum of
-/// healthy owners. An owner that is only slow answers its probes.
+/// healthy owners. An owner that is only slow answers its probes, and its disk completes requests.
 pub(super) async fn wait_for_silent_owners(
     monitor: &NodeMonitor,
     owners: &[SlotNode],

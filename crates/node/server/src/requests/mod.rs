@@ -20,7 +20,7 @@ use coravel_store::StoreError;
 use coravel_transport::{
     FairQuota, MIN_BULK_SIZE, PermanentRevocations, QuotaPermit, Stream, TransportError,
 };
-use coravel_types::{DiskHealth, Identity, SignedRevocation};
+use coravel_types::{DiskHealth, FeatureLevel, Identity, SignedRevocation};
 use minicbor::Encode;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -152,6 +152,9 @@ impl RequestServer {
         authorize_request(context, caller, &request).await?;
         match request {
             NodeRequest::Probe => match context.get_disk_status().health {
+                DiskHealth::Healthy if reports_stalled_disk(context) => {
+                    Err(NodeFailure::Busy.into())
+                }
                 DiskHealth::Healthy => {
                     send_reply(stream, context.store.get_disk_incarnation()).await
                 }
@@ -282,6 +285,13 @@ impl RequestServer {
         reply_result?;
         send_message(stream, &summary.map_err(RequestError::Interrupted)?).await
     }
+}
+
+/// Gateways then prefer groups without this node. Those of release 0.9.0 would refuse writes instead.
+fn reports_stalled_disk(context: &NodeContext) -> bool {
+    const MIN_STALL_DURATION: Duration = Duration::from_secs(1);
+    context.store.get_stall_duration() >= MIN_STALL_DURATION
+        && context.view.get_map().membership.feature_level >= FeatureLevel::GUARDED_ERASURE
 }
 
 fn get_kind_label(request: &NodeRequest) -> &'static str {
