@@ -37,6 +37,15 @@ async fn forward_connection(
     }
 }
 
+fn edit_node_config(fixture: &Fixture, name: &str, key: &str, value: &str) {
+    let process = fixture.cluster.get_description().get_process(name).unwrap();
+    let text = std::fs::read_to_string(&process.config_file).unwrap();
+    let mut config: toml::Table = text.parse().unwrap();
+    let node = config["node"].as_table_mut().unwrap();
+    node.insert(key.into(), value.into());
+    std::fs::write(&process.config_file, config.to_string()).unwrap();
+}
+
 /// Restarts every node behind a proxy, and waits until the map has the proxies' addresses.
 async fn limit_node_links(fixture: &mut Fixture, bytes_per_second: f64) {
     let (names, mut addresses) = (fixture.list_nodes(&[0, 1, 2, 3, 4, 5]), Vec::new());
@@ -50,11 +59,7 @@ async fn limit_node_links(fixture: &mut Fixture, bytes_per_second: f64) {
                 tokio::spawn(forward_connection(client, target, bytes_per_second));
             }
         });
-        let text = std::fs::read_to_string(&process.config_file).unwrap();
-        let mut config: toml::Table = text.parse().unwrap();
-        let node = config["node"].as_table_mut().unwrap();
-        node.insert("advertised_address".into(), address.to_string().into());
-        std::fs::write(&process.config_file, config.to_string()).unwrap();
+        edit_node_config(fixture, name, "advertised_address", &address.to_string());
         addresses.push(address.to_string());
     }
     fixture.cluster.start_processes(&names).unwrap();
@@ -104,6 +109,46 @@ async fn audit_that_progresses_outlasts_the_stall_timeout() {
         fixture.get_counter("audited_projections") > 0
     })
     .await;
+    let status = fixture.cluster.wait_for_redundancy(CONDITION_TIMEOUT).await;
+    for operator in status.unwrap().operators {
+        assert_eq!(operator.audit_failure_count, 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_wait_for_nodes_that_are_busy() {
+    const READ_COUNT: usize = 24;
+    const OBJECT_SIZE: usize = 12 << 20;
+    let mut fixture = Fixture::start(1, |config| {
+        (config.stripe_data_size, config.segment_size) = (4 * STRIPE_SIZE, OBJECT_SIZE)
+    })
+    .await;
+    let content = generate_content(OBJECT_SIZE, 3);
+    fixture.put_object("key", &content).await.unwrap();
+    fixture.wait_until_intact("key").await;
+    // A node then has memory for a few of the reads.
+    for name in fixture.list_nodes(&[0, 1, 2, 3, 4, 5]) {
+        edit_node_config(&fixture, &name, "transfer_memory_bytes", "4 MiB");
+    }
+    fixture.gateway.client.stall_timeout = Duration::from_secs(60);
+    fixture.context.metrics = Default::default();
+    limit_node_links(&mut fixture, 10.0 * BYTES_PER_SECOND).await;
+    let reads = (0..READ_COUNT).map(|_| fixture.assert_content("key", &content));
+    futures::future::join_all(reads).await;
+    assert!(fixture.get_counter("source_failures") > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gateway_that_reaches_no_node_reports_no_projection() {
+    let mut fixture = Fixture::start(1, |_| {}).await;
+    let content = generate_content(STRIPE_SIZE, 4);
+    fixture.put_object("key", &content).await.unwrap();
+    fixture.wait_until_intact("key").await;
+    fixture.gateway.client.stall_timeout = Duration::from_millis(200);
+    fixture.gateway.client.audit.interval = Duration::from_millis(100);
+    limit_node_links(&mut fixture, 1.0).await;
+    // A projection is reported at its second recheck, after 10 s and the timeouts.
+    tokio::time::sleep(Duration::from_secs(20)).await;
     let status = fixture.cluster.wait_for_redundancy(CONDITION_TIMEOUT).await;
     for operator in status.unwrap().operators {
         assert_eq!(operator.audit_failure_count, 0);

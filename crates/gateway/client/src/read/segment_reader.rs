@@ -10,7 +10,9 @@ use crate::cache::StripeCache;
 use crate::health::{Observation, SlotNode, TransferError};
 use crate::{Client, ClientError};
 use bytes::Bytes;
+use coravel_admission::Overloaded;
 use coravel_protocol::node::NodeFailure;
+use coravel_runtime::Backoff;
 use coravel_types::{NodeId, ROW_COUNT, SegmentDescriptor, Slot, SlotSet};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -21,6 +23,8 @@ use tokio::time::Instant;
 /// Failures of one node at one stripe.
 const MAX_FAILURE_COUNT: u32 = 4;
 const RETRY_DELAY_STEP: Duration = Duration::from_millis(50);
+/// A busy node has the projection, so a read keeps its other sources and asks again until `stall_timeout`.
+const BUSY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_millis(500));
 /// Bounds the search over subsets when slots have previous owners.
 const MAX_SOURCE_COUNT: usize = 10;
 /// A source lags if it is this many of its own bytes behind others.
@@ -48,6 +52,8 @@ pub(super) struct SegmentReader {
     sources: Vec<Source>,
     decoder: SubsetDecoder,
     failure_counts: BTreeMap<NodeId, u32>,
+    /// Refusals at the current stripe, which are no failures.
+    busy_counts: BTreeMap<NodeId, u32>,
     /// Nodes that answered with a failure at the current stripe, since `retry_failed_nodes`.
     retry_targets: BTreeSet<SlotNode>,
     last_failure: String,
@@ -79,6 +85,7 @@ impl SegmentReader {
             charged_size: 0,
             sources: Vec::with_capacity(ROW_COUNT + 1),
             failure_counts: BTreeMap::new(),
+            busy_counts: BTreeMap::new(),
             retry_targets: BTreeSet::new(),
             last_failure: String::new(),
             has_new_block: false,
@@ -426,15 +433,24 @@ impl SegmentReader {
                     .all(|source| source.target != candidate.target)
             })
             .map(|candidate| (candidate, count_failures(candidate.target.node)))
-            .min_by_key(|(_, failure_count)| *failure_count)
             .filter(|(_, failure_count)| *failure_count < MAX_FAILURE_COUNT)
+            .min_by_key(|(candidate, failure_count)| {
+                failure_count + self.count_refusals(candidate.target)
+            })
+    }
+
+    fn count_refusals(&self, target: SlotNode) -> u32 {
+        self.busy_counts.get(&target.node).copied().unwrap_or(0)
     }
 
     /// Returns whether there was a spare.
     fn add_source(&mut self, excluded_slots: SlotSet, worst_tier: Tier) -> bool {
         self.find_spare(excluded_slots, worst_tier)
             .is_some_and(|(spare, failure_count)| {
-                let delay = RETRY_DELAY_STEP * failure_count.saturating_sub(1);
+                let delay = match self.count_refusals(spare.target) {
+                    0 => RETRY_DELAY_STEP * failure_count.saturating_sub(1),
+                    count => BUSY_BACKOFF.compute_delay(count - 1, &mut rand::rng()),
+                };
                 self.start_source(spare.target, delay)
             })
     }
@@ -462,6 +478,14 @@ impl SegmentReader {
         let state = &self.client.0;
         state.metrics.source_failures.inc();
         self.last_failure = format!("node {}: {error}", target.node);
+        if error.is_busy() {
+            let count = self.busy_counts.entry(target.node).or_default();
+            *count += 1;
+            state
+                .monitor
+                .record_observation(target, Observation::LackedData);
+            return;
+        }
         let lacks_data = matches!(
             error,
             TransferError::Truncated { .. } | TransferError::WrongSize { .. }
@@ -538,6 +562,7 @@ impl SegmentReader {
             .values_mut()
             .for_each(|count| *count = 1);
         self.retry_targets.clear();
+        self.busy_counts.clear();
         self.has_new_block = true;
     }
 
@@ -585,6 +610,14 @@ impl SegmentReader {
     }
 
     pub fn build_error(&self, reason: String) -> ClientError {
+        let is_available = |source: &Source| {
+            source.has_block(self.stripes.start) || self.count_refusals(source.target) > 0
+        };
+        if self.count_slots(is_available) >= ROW_COUNT
+            && self.count_slots(|source| source.has_block(self.stripes.start)) < ROW_COUNT
+        {
+            return Overloaded::BusyNodes.into();
+        }
         self.client.0.metrics.unreadable_segments.inc();
         self.report_decode_failure();
         ClientError::Unreadable {
