@@ -1,7 +1,8 @@
 //! The queues and memory that the client's requests share, by tenant (I17, journal/admission.md).
 //!
 //! A request waits in one queue before any work. A large transfer moves to a second one before its
-//! first byte, and a large write returns for its commit. While a request waits mostly for its requester, it has no weight in either.
+//! first byte, and a large write returns for its commit. While a request waits mostly for its
+//! requester, or for the index of a sealed bucket, it has no weight in either.
 
 use crate::{Client, Result};
 use coravel_admission::{
@@ -172,6 +173,16 @@ pub(crate) fn is_delaying_own_tenant() -> bool {
     PERMIT.try_with(has_waiters).unwrap_or(false)
 }
 
+/// Sets whether the request in the enclosing `RequestPermit::run_in_scope` waits for the index of a
+/// sealed bucket, which one task updates for all listings.
+pub(crate) fn set_waiting_for_index(is_waiting: bool) {
+    let _ = PERMIT.try_with(|permit| {
+        let mut state = permit.state.lock();
+        state.is_waiting_for_index = is_waiting;
+        state.update_weights();
+    });
+}
+
 /// Counts one tenant's upload to one node until it is dropped. The node divides the hospital's
 /// share by these counts, without learning the access key.
 pub(crate) struct OpenUpload {
@@ -227,16 +238,18 @@ pub struct RequestPermit {
 struct PermitState {
     stages: [Option<QueuePermit>; 4],
     is_requester_bound: bool,
+    is_waiting_for_index: bool,
     /// Whether a write is in the queue of transfers. Its commit counts in the request queue again.
     is_uploading: bool,
 }
 
 impl PermitState {
     fn update_weights(&mut self) {
+        let is_idle = self.is_requester_bound || self.is_waiting_for_index;
         for (index, permit) in self.stages.iter_mut().enumerate() {
             let is_in_other_queue = self.is_uploading && index == Stage::Request as usize;
             if let Some(permit) = permit {
-                permit.set_suspended(self.is_requester_bound || is_in_other_queue);
+                permit.set_suspended(is_idle || is_in_other_queue);
             }
         }
     }

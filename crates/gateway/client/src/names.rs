@@ -3,6 +3,7 @@
 //! Queries cross it in `run_query` and `run_dated_query`, listings in `run_listing`, and mutations
 //! in `tickets.rs`.
 
+use crate::admission::set_waiting_for_index;
 use crate::requester::record_date;
 use crate::{Client, Result};
 use coravel_names::{KeyForm, ListedEntry, SealedHistory};
@@ -122,7 +123,11 @@ impl Client {
             // The response starts before the page if that waits for the index of a sealed bucket.
             record_date(self.0.translator.get_past_date().await?);
         }
-        let (page, date_unix_ms) = self.0.lister.list_page(query, is_dated).await?;
+        let (page, date_unix_ms) = self
+            .0
+            .lister
+            .list_page(query, is_dated, set_waiting_for_index)
+            .await?;
         record_response_date(date_unix_ms, page.entries.iter().map(get_date).max());
         Ok(page)
     }

@@ -12,6 +12,7 @@ use redb::backends::InMemoryBackend;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 /// A file that fails this soon after it has replaced another, as on a full disk, is abandoned.
@@ -21,6 +22,8 @@ pub(crate) struct IndexDatabase {
     keyring: Arc<ArcSwap<Keyring>>,
     hospital: HospitalId,
     state: Mutex<DatabaseState>,
+    /// Whether `state` has indexes. `state` is locked for as long as a file is being opened.
+    is_open: AtomicBool,
 }
 
 #[derive(Default)]
@@ -58,6 +61,7 @@ impl IndexDatabase {
             keyring,
             hospital,
             state: Mutex::default(),
+            is_open: AtomicBool::default(),
         }
     }
 
@@ -69,6 +73,10 @@ impl IndexDatabase {
     /// Returns whether an earlier process may have left indexes.
     pub fn has_file(&self) -> bool {
         self.state.lock().path.as_deref().is_some_and(Path::exists)
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.is_open.load(Relaxed)
     }
 
     /// Runs `job` on a thread that may block.
@@ -86,6 +94,7 @@ impl IndexDatabase {
                     .as_ref()
                     .is_some_and(|current| Arc::ptr_eq(current, &indexes))
                 {
+                    database.is_open.store(false, Relaxed);
                     state.discard_file(error);
                 }
             })
@@ -107,7 +116,10 @@ impl IndexDatabase {
                 (None, None) => Ok(Indexes::open(InMemoryBackend::new())?),
             };
             match indexes {
-                Ok(indexes) => state.indexes = Some(Arc::new(indexes)),
+                Ok(indexes) => {
+                    state.indexes = Some(Arc::new(indexes));
+                    self.is_open.store(true, Relaxed);
+                }
                 Err(error) => state.discard_file(&error),
             }
         }

@@ -76,6 +76,11 @@ fn read_state(
     state.transpose().map_err(build_corruption_error)
 }
 
+fn decode_key(bytes: Option<Vec<u8>>) -> Result<Option<String>, Error> {
+    let key = bytes.map(String::from_utf8);
+    key.transpose().map_err(build_corruption_error)
+}
+
 fn build_corruption_error(reason: impl ToString) -> Error {
     Error::Corrupted(reason.to_string())
 }
@@ -206,8 +211,23 @@ impl IndexReader {
                 least_key = least_key.into_iter().chain([key]).min();
             }
         }
-        let key = least_key.map(String::from_utf8);
-        key.transpose().map_err(build_corruption_error)
+        decode_key(least_key)
+    }
+
+    /// Returns the greatest key below `end` that has one of `kinds`.
+    pub fn find_previous_key(
+        &self,
+        end: &[u8],
+        kinds: &[KeyKind],
+    ) -> Result<Option<String>, Error> {
+        let mut greatest_key = None::<Vec<u8>>;
+        for &kind in kinds {
+            let (start, end) = ([kind as u8], build_row_key(kind, end));
+            if let Some(row) = self.keys.range(&start[..]..&end[..])?.next_back() {
+                greatest_key = greatest_key.max(Some(row?.0.value()[1..].to_vec()));
+            }
+        }
+        decode_key(greatest_key)
     }
 }
 

@@ -21,7 +21,7 @@ const MAX_PAGE_COUNT: u16 = 8000;
 /// A database is replaced by a new file and then by memory, so further failures would repeat.
 const MAX_INDEX_FAILURE_COUNT: usize = 4;
 /// After so many reads, a page may end early where keys keep changing.
-const FULL_PAGE_READ_COUNT: usize = 3;
+const FULL_PAGE_READ_COUNT: u32 = 3;
 /// An index that is further behind is updated first, by one task for all listings. A listing that
 /// follows the update takes as many changes as the catalog sends.
 const MAX_FIRST_CHANGE_COUNT: u16 = 256;
@@ -72,11 +72,13 @@ impl Lister {
     }
 
     /// Returns the response to `query`, a listing with plain keys. Only a plain bucket's is sent.
-    /// A sealed bucket's waits for the index, without a timeout.
+    /// A sealed bucket's waits for the index, without a timeout, and calls `set_waiting` at the
+    /// start and the end of each wait.
     pub async fn list_page<T: ListedEntry, Q: TypedQuery<Response = ListPage<T>>>(
         &self,
         query: Q,
         is_dated: bool,
+        set_waiting: fn(bool),
     ) -> Result<DatedPage<T>> {
         let query: Query = query.into();
         let (bucket, range, kind) = match &query {
@@ -101,7 +103,9 @@ impl Lister {
                         .send_query::<Q>(query.clone(), is_dated)
                         .await
                 }
-                Some(sealed) => Box::pin(self.list_sealed_page(sealed, range, kind)).await,
+                Some(sealed) => {
+                    Box::pin(self.list_sealed_page(sealed, range, kind, set_waiting)).await
+                }
             };
             match result.as_ref().err().and_then(NameError::get_refusal) {
                 Some(Refusal::WrongKeyForm) => form = self.translator.fetch_form(bucket).await?,
@@ -116,13 +120,14 @@ impl Lister {
         bucket: &Arc<SealedBucket>,
         range: &ListRange,
         kind: ListingKind,
+        set_waiting: fn(bool),
     ) -> Result<DatedPage<T>> {
         let range = ListRange {
             max_count: range.max_count.min(MAX_PAGE_COUNT),
             ..range.clone()
         };
         let request = Arc::new(PageRequest { range, kind });
-        let (page, date_unix_ms) = self.read_full_page(bucket, &request).await?;
+        let (page, date_unix_ms) = self.read_full_page(bucket, &request, set_waiting).await?;
         let entries = page
             .entries
             .into_iter()
@@ -141,10 +146,14 @@ impl Lister {
         &self,
         bucket: &Arc<SealedBucket>,
         request: &Arc<PageRequest>,
+        set_waiting: fn(bool),
     ) -> Result<(Page, Option<u64>)> {
         let (mut read_count, mut failure_count, mut is_updated) = (0, 0, false);
         loop {
-            let result = match self.read_page(bucket, request, is_updated).await {
+            let result = match self
+                .read_page(bucket, request, read_count, is_updated)
+                .await
+            {
                 Ok(Some((MergedPage { page, is_complete }, date_unix_ms))) => {
                     read_count += 1;
                     let is_empty = page.entries.is_empty() && page.common_prefixes.is_empty();
@@ -153,7 +162,12 @@ impl Lister {
                     }
                     continue;
                 }
-                Ok(None) => self.indexer.update_index(bucket).await,
+                Ok(None) => {
+                    set_waiting(true);
+                    let result = self.indexer.update_index(bucket).await;
+                    set_waiting(false);
+                    result
+                }
                 Err(error @ NameError::IndexFailed { .. }) => Err(error),
                 Err(error) => return Err(error),
             };
@@ -176,9 +190,14 @@ impl Lister {
         &self,
         bucket: &Arc<SealedBucket>,
         request: &Arc<PageRequest>,
+        read_count: u32,
         is_updated: bool,
     ) -> Result<Option<(MergedPage, Option<u64>)>> {
         let database = &self.indexer.database;
+        // Opening the file verifies all of it. One update does that, so no listing blocks a thread.
+        if !database.is_open() {
+            return Ok(None);
+        }
         let arguments = (bucket.clone(), request.clone());
         let plan_page = move |indexes: &Indexes| {
             let (bucket, request) = arguments;
@@ -186,7 +205,7 @@ impl Lister {
             let Some(reader) = reader.filter(|reader| reader.state.scan.is_none()) else {
                 return Ok(None);
             };
-            let plan = request.plan_page(&reader)?;
+            let plan = request.plan_page(&reader, read_count)?;
             let selection = request.build_selection(&plan, |key| bucket.name_key.seal_key(key));
             Ok(Some((reader.state, plan, selection)))
         };

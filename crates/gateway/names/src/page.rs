@@ -1,16 +1,23 @@
 //! One page of a listing, from the index and one read of the catalog.
 //!
 //! The index proposes keys. The catalog returns their state together with every key that has
-//! changed since the index's cursor. The two determine the page at the time of that read.
+//! changed since the index's cursor. The two determine the page at the time of that read. Proposed
+//! keys may have been deleted meanwhile, so each repetition of a read proposes more of them.
 
 use crate::index::IndexReader;
-use coravel_protocol::names::{KeyBatch, KeyRow, KeyState, ListingKind, PageSelection};
+use coravel_protocol::names::{
+    KeyBatch, KeyRow, KeyState, ListingKind, MAX_READ_KEY_COUNT, PageSelection,
+};
 use coravel_protocol::query::{ListPage, ListRange};
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
 /// Keys proposed beyond a page: one shows that it is truncated, and the start key may have no row.
 const EXTRA_KEY_COUNT: usize = 2;
+/// Each repetition of a read multiplies the extra keys, and the keys of each common prefix, by this.
+const REPETITION_GROWTH_FACTOR: usize = 8;
+/// Bounds the text of a plan's keys. It is twice that of S3's largest page.
+const MAX_PLAN_SIZE: usize = 2 << 20;
 /// Sorts after every byte of UTF-8.
 const PREFIX_END: u8 = 0xff;
 
@@ -19,10 +26,25 @@ pub(crate) struct PageRequest {
     pub kind: ListingKind,
 }
 
-/// The index's view of a page: one key for each entry and each common prefix.
+/// The index's view of a page: one key for each entry, and at least one for each common prefix.
+#[derive(Default)]
 pub(crate) struct PagePlan {
     pub keys: Vec<String>,
+    size: usize,
+    /// The common prefixes under which the index may have more than `keys`, in ascending order.
+    sampled_prefixes: Vec<String>,
     is_exhaustive: bool,
+}
+
+impl PagePlan {
+    fn add_key(&mut self, key: String) {
+        self.size += key.len();
+        self.keys.push(key);
+    }
+
+    fn is_full(&self) -> bool {
+        self.keys.len() >= MAX_READ_KEY_COUNT.into() || self.size >= MAX_PLAN_SIZE
+    }
 }
 
 pub(crate) type Page = ListPage<(String, KeyRow)>;
@@ -56,28 +78,77 @@ impl PageRequest {
         }
     }
 
-    /// Costs one seek for each entry and each common prefix.
-    pub fn plan_page(&self, index: &IndexReader) -> Result<PagePlan, redb::Error> {
+    /// `read_count` is the number of earlier reads that gave no complete page. Costs one seek for
+    /// each proposed key.
+    pub fn plan_page(&self, index: &IndexReader, read_count: u32) -> Result<PagePlan, redb::Error> {
         let (prefix, start_after) = (&self.range.prefix, self.range.start_after.as_ref());
         let mut start = start_after
             .map_or(prefix, |key| key.max(prefix))
             .clone()
             .into_bytes();
-        let mut keys = Vec::new();
-        let max_count = usize::from(self.range.max_count) + EXTRA_KEY_COUNT;
-        while keys.len() < max_count
-            && let Some(key) = index.find_next_key(&start, self.kind.get_key_kinds())?
-            && key.starts_with(prefix)
-        {
+        let factor = REPETITION_GROWTH_FACTOR.saturating_pow(read_count);
+        let extra_count = EXTRA_KEY_COUNT * factor.min(MAX_READ_KEY_COUNT.into());
+        let sample_count = (extra_count / REPETITION_GROWTH_FACTOR).max(1);
+        let mut free_count = usize::from(self.range.max_count) + extra_count;
+        let mut plan = PagePlan::default();
+        while free_count > 0 && !plan.is_full() {
+            let key = index.find_next_key(&start, self.kind.get_key_kinds())?;
+            let Some(key) = key.filter(|key| key.starts_with(prefix)) else {
+                plan.is_exhaustive = true;
+                break;
+            };
             start = self.build_next_start(&key);
-            if self.includes_key(&key) {
-                keys.push(key);
+            if !self.includes_key(&key) {
+                continue;
+            }
+            free_count -= 1;
+            let common_prefix = self.range.find_common_prefix(&key).map(str::to_owned);
+            plan.add_key(key);
+            if let Some(common_prefix) = common_prefix
+                && !self.sample_prefix(index, &mut plan, &start, sample_count)?
+            {
+                plan.sampled_prefixes.push(common_prefix);
             }
         }
-        Ok(PagePlan {
-            is_exhaustive: keys.len() < max_count,
-            keys,
-        })
+        Ok(plan)
+    }
+
+    /// Extends the last key of `plan`, which is the first of its common prefix, to `sample_count`
+    /// keys below `end`. They alternate between both ends, because a deletion proceeds from either.
+    /// Returns whether `plan` then has all of the index's keys of that prefix.
+    fn sample_prefix(
+        &self,
+        index: &IndexReader,
+        plan: &mut PagePlan,
+        end: &[u8],
+        sample_count: usize,
+    ) -> Result<bool, redb::Error> {
+        let kinds = self.kind.get_key_kinds();
+        let build_start = |key: &str| [key.as_bytes(), &[0]].concat();
+        let first_key = plan.keys.last().expect("the caller has added a key");
+        let mut remaining = build_start(first_key)..end.to_vec();
+        for sample_index in 1..sample_count {
+            if plan.is_full() {
+                break;
+            }
+            let is_from_end = sample_index % 2 == 1;
+            let key = if is_from_end {
+                index.find_previous_key(&remaining.end, kinds)?
+            } else {
+                index.find_next_key(&remaining.start, kinds)?
+            };
+            let bounds = &remaining.start[..]..&remaining.end[..];
+            let Some(key) = key.filter(|key| bounds.contains(&key.as_bytes())) else {
+                return Ok(true);
+            };
+            if is_from_end {
+                remaining.end = key.as_bytes().to_vec();
+            } else {
+                remaining.start = build_start(&key);
+            }
+            plan.add_key(key);
+        }
+        Ok(false)
     }
 
     pub fn build_selection(
@@ -150,16 +221,15 @@ impl PageRequest {
         plan: &PagePlan,
         states: &BTreeMap<String, KeyState>,
     ) -> Option<Vec<u8>> {
-        // Other keys may remain under a common prefix whose proposed key is gone.
+        // Other keys may remain under a common prefix whose proposed keys are gone.
         let is_confirmed = |common_prefix: &str| {
             let bounds = (Bound::Included(common_prefix), Bound::Unbounded);
             let next_state = states.range::<str, _>(bounds).next();
             next_state.is_some_and(|(key, _)| key.starts_with(common_prefix))
         };
-        let keys = plan.keys.iter();
-        let mut common_prefixes = keys.filter_map(|key| self.range.find_common_prefix(key));
+        let mut common_prefixes = plan.sampled_prefixes.iter();
         if let Some(common_prefix) = common_prefixes.find(|name| !is_confirmed(name)) {
-            return Some(common_prefix.into());
+            return Some(common_prefix.as_bytes().into());
         }
         let last_key = plan.keys.last().filter(|_| !plan.is_exhaustive)?;
         Some(self.build_next_start(last_key))

@@ -76,6 +76,80 @@ fn list_items(page: &Page) -> Vec<Item> {
     Vec::from_iter(BTreeSet::from_iter(entries.chain(common_prefixes)))
 }
 
+fn build_index(model: &Model) -> (Indexes, IndexReader) {
+    let indexes = Indexes::open(redb::backends::InMemoryBackend::new()).unwrap();
+    let state = IndexState::create_complete(0);
+    let rows = model.keys().map(|key| (&**key, KeyKind::Upload, true));
+    assert!(indexes.update_index(ID, None, &state, rows).unwrap());
+    let reader = indexes.open_reader(ID).unwrap().unwrap();
+    (indexes, reader)
+}
+
+/// `changed_keys` are the feed's keys since the state of `reader`.
+fn read_page(
+    model: &Model,
+    changed_keys: &BTreeSet<String>,
+    reader: &IndexReader,
+    request: &PageRequest,
+    read_count: u32,
+) -> MergedPage {
+    let plan = request.plan_page(reader, read_count).unwrap();
+    let selection = request.build_selection(&plan, str::to_owned);
+    assert!(selection.keys.len() <= MAX_READ_KEY_COUNT.into());
+    let mut row_budget = usize::from(selection.max_row_count);
+    let selected = selection.keys.iter().map(|(key, needs_rows)| {
+        let mut no_rows = 0;
+        let budget = if *needs_rows {
+            &mut row_budget
+        } else {
+            &mut no_rows
+        };
+        read_state(model, request, key, budget)
+    });
+    let changed = changed_keys
+        .iter()
+        .map(|key| read_state(model, request, key, &mut 2));
+    let batch = KeyBatch {
+        cursor: reader.state.cursor,
+        has_more_changes: false,
+        changed: changed.collect(),
+        selected: selected.collect(),
+    };
+    request.merge_page(&plan, batch)
+}
+
+#[test]
+fn repeated_read_gives_an_item_while_the_first_keys_are_deleted() {
+    const KEY_COUNT: usize = 20_000;
+    const MAX_READ_COUNT: u32 = 6;
+    // A prefix of 1,500 keys ends within a read's deletions, and one of 20 lies among them.
+    for (prefix_key_count, deletion_count) in [(KEY_COUNT, 1), (1500, 2000), (20, 50), (1, 1000)] {
+        for (delimiter, max_count) in [(Some("/"), 1000), (Some("/"), 1), (None, 1)] {
+            let build_key = |index| format!("{:05}/{index:05}", index / prefix_key_count);
+            let mut model = Model::from_iter((0..KEY_COUNT).map(|index| (build_key(index), 1)));
+            let request = PageRequest {
+                kind: ListingKind::Uploads(None),
+                range: ListRange {
+                    prefix: String::new(),
+                    delimiter: delimiter.map(Into::into),
+                    start_after: None,
+                    max_count,
+                },
+            };
+            let has_item = (0..MAX_READ_COUNT).any(|read_count| {
+                let (_indexes, reader) = build_index(&model);
+                let deleted_keys = (0..deletion_count).map(|_| model.pop_first().unwrap().0);
+                let deleted_keys = BTreeSet::from_iter(deleted_keys);
+                let merged = read_page(&model, &deleted_keys, &reader, &request, read_count);
+                let items = list_items(&merged.page);
+                assert!(list_expected_items(&model, &request).starts_with(&items));
+                !items.is_empty()
+            });
+            assert!(has_item, "{deletion_count} deletions, {:?}", request.range);
+        }
+    }
+}
+
 #[test]
 fn page_is_a_prefix_of_the_model_and_complete_with_a_current_index() {
     let (mut complete_count, mut incomplete_count) = (0, 0);
@@ -85,11 +159,7 @@ fn page_is_a_prefix_of_the_model_and_complete_with_a_current_index() {
         for _ in 0..40 {
             model.insert(draw_text(random, 3) + "a", random.random_range(1..4));
         }
-        let indexes = Indexes::open(redb::backends::InMemoryBackend::new()).unwrap();
-        let state = IndexState::create_complete(0);
-        let rows = model.keys().map(|key| (&**key, KeyKind::Upload, true));
-        assert!(indexes.update_index(ID, None, &state, rows).unwrap());
-        let reader = indexes.open_reader(ID).unwrap().unwrap();
+        let (_indexes, reader) = build_index(&model);
 
         let (change_count, mut changed_keys) = (seed % 3 * 20, BTreeSet::new());
         for _ in 0..change_count {
@@ -114,28 +184,9 @@ fn page_is_a_prefix_of_the_model_and_complete_with_a_current_index() {
                     max_count: random.random_range(1..12),
                 },
             };
-            let plan = request.plan_page(&reader).unwrap();
-            let selection = request.build_selection(&plan, str::to_owned);
-            let mut row_budget = usize::from(selection.max_row_count);
-            let selected = selection.keys.iter().map(|(key, needs_rows)| {
-                let mut no_rows = 0;
-                let budget = if *needs_rows {
-                    &mut row_budget
-                } else {
-                    &mut no_rows
-                };
-                read_state(&model, &request, key, budget)
-            });
-            let changed = changed_keys
-                .iter()
-                .map(|key| read_state(&model, &request, key, &mut 2));
-            let batch = KeyBatch {
-                cursor: state.cursor,
-                has_more_changes: false,
-                changed: changed.collect(),
-                selected: selected.collect(),
-            };
-            let MergedPage { page, is_complete } = request.merge_page(&plan, batch);
+            let read_count = random.random_range(0..3);
+            let MergedPage { page, is_complete } =
+                read_page(&model, &changed_keys, &reader, &request, read_count);
             let (items, expected) = (list_items(&page), list_expected_items(&model, &request));
             let context = format!("seed {seed}, {:?}", request.range);
             assert_eq!(items.len(), page.entries.len() + page.common_prefixes.len());
