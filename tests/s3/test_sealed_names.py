@@ -10,6 +10,7 @@ import subprocess
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -50,6 +51,15 @@ def find_files_with(directory, text):
 
 def get_index_path(cluster, gateway_index):
     return cluster.get_gateway_file(cluster.get_gateway_config(gateway_index)["data_dir"], gateway_index) / "name-index"
+
+
+@contextmanager
+def block_index_file(cluster):
+    """The first gateway's `open` blocks until the file lease ends. This process ignores SIGURG."""
+    with get_index_path(cluster, 0).open("rb") as file:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        yield
 
 
 def count_rescans(cluster, gateway_index):
@@ -356,10 +366,7 @@ def test_listings_outlast_their_read_timeout_while_the_index_loads():
         version_id = put_version(s3, bucket, "scan", b"scan")
         assert list_keys(s3, bucket) == ["scan"]
         cluster.stop_process(gateway, signal.SIGTERM)
-        with get_index_path(cluster, 0).open("rb") as file:
-            # The gateway's `open` blocks until the lease ends. This process ignores SIGURG.
-            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
-            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        with block_index_file(cluster):
             cluster.start_process(gateway)
             listings = [
                 pool.submit(list_keys, s3, bucket),
@@ -447,6 +454,22 @@ def test_newest_hospital_key_alone_opens_the_names():
         damaged_path.unlink()
         run_command(BINARY, "keyring", "restore", "--file", damaged_path, "--from", cluster.directory / "backup0")
         assert inspect_object(f"{bucket}/old").returncode == 0
+
+
+def test_keyring_from_before_a_rotation_opens_no_name_of_a_later_bucket():
+    with start_cluster() as cluster:
+        old_keyring, config = cluster.directory / "old-keyring", Path(cluster.get_gateway()["config_file"])
+        old_keyring.write_bytes(get_keyring_path(cluster, 0).read_bytes())
+        old_keyring.chmod(0o600)
+        old_config = config.with_name("old.toml")
+        old_config.write_text(re.sub("keyring_file = .*", f'keyring_file = "{old_keyring}"', config.read_text()))
+        rotate_key(cluster, 0)
+        s3 = cluster.create_client()
+        bucket = create_bucket(s3)
+        # The first write adds the copies of the name key that the catalog lacks.
+        s3.put_object(Bucket=bucket, Key="other")
+        with pytest.raises(AssertionError, match="opens the name key"):
+            run_command(BINARY, "object", "inspect", f"s3://{bucket}/k", "--config", old_config)
 
 
 def test_plain_predecessor_gets_no_key_after_a_catalog_restore():

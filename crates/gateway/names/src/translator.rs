@@ -294,7 +294,7 @@ impl Translator {
     }
 
     /// Puts the keys of `operation` in `form`, for a commit in `branch`. The name key first gets a
-    /// copy under each hospital key, so that the key which seals an object suffices to read it.
+    /// copy under each new hospital key, so that the key which seals an object suffices to read it.
     pub async fn seal_operation(
         &self,
         form: &KeyForm,
@@ -325,25 +325,23 @@ impl Translator {
         Ok(())
     }
 
-    /// Returns `name_key` with a copy under each hospital key.
+    /// Returns `name_key` with the copies that a new bucket gets.
     pub fn seal_name_key(&self, bucket: &str, name_key: &NameKey) -> SealedNameKey {
-        let keyring = self.keyring.load();
-        let copies = name_key.seal_copies(&keyring, self.hospital, bucket);
-        SealedNameKey {
-            id: name_key.get_id(),
-            copies: copies
-                .take(MAX_NAME_KEY_COPY_COUNT)
-                .map(Into::into)
-                .collect(),
-        }
+        let copies = name_key.seal_first_copies(&self.keyring.load(), self.hospital, bucket);
+        build_sealed_name_key(name_key, copies)
     }
 
     pub(crate) async fn add_missing_copies(&self, sealed: &SealedBucket) -> Result<()> {
-        let mut name_key = self.seal_name_key(&sealed.bucket, &sealed.name_key);
         let stored = self.fetch_name_key(&sealed.bucket).await?;
-        let stored = stored.filter(|stored| stored.id == name_key.id);
-        let stored_copies = stored.ok_or(Refusal::WrongKeyForm)?.copies;
-        name_key.copies.retain(|copy| !stored_copies.contains(copy));
+        let stored = stored.filter(|stored| stored.id == sealed.name_key.get_id());
+        let stored = stored.ok_or(Refusal::WrongKeyForm)?;
+        let copies = sealed.name_key.seal_missing_copies(
+            &self.keyring.load(),
+            self.hospital,
+            &sealed.bucket,
+            &Vec::from_iter(stored.copies.iter().map(|copy| copy.as_slice())),
+        );
+        let name_key = build_sealed_name_key(&sealed.name_key, copies);
         if name_key.copies.is_empty() {
             return Ok(());
         }
@@ -360,5 +358,14 @@ impl Translator {
             }
             result => Ok(result?),
         }
+    }
+}
+
+/// `copies` are newest first.
+fn build_sealed_name_key(name_key: &NameKey, copies: Vec<Vec<u8>>) -> SealedNameKey {
+    let copies = copies.into_iter().take(MAX_NAME_KEY_COPY_COUNT);
+    SealedNameKey {
+        id: name_key.get_id(),
+        copies: copies.map(Into::into).collect(),
     }
 }

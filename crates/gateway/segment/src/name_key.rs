@@ -1,8 +1,8 @@
 //! Deterministic encryption of object keys, so that the catalog can look up what it cannot read.
 //!
 //! The cipher is AES-256-GCM-SIV with a zero nonce, which reveals only whether two messages are
-//! equal. Its key is random, and the catalog stores a copy under each hospital key, so a bucket
-//! depends on no single one of them.
+//! equal. Its key is random. The catalog stores a copy under the hospital key that sealed at the
+//! bucket's creation and under each later one, so any of them opens it, and no earlier one.
 
 use crate::document::{EnvelopeCipher, parse_envelope, write_envelope};
 use crate::keyring::{HospitalKey, KEY_SIZE};
@@ -68,17 +68,43 @@ impl NameKey {
         name_key.ok_or(SealError::UnknownNameKey)
     }
 
-    /// Yields a copy under each key of `keyring`, newest first. Equal arguments give equal copies.
-    pub fn seal_copies(
+    /// Returns the copies for a new bucket: under the sealing key of `keyring` and each later key,
+    /// newest first. An earlier key may have been disclosed.
+    pub fn seal_first_copies(
         &self,
         keyring: &Keyring,
         hospital: HospitalId,
         bucket: &str,
-    ) -> impl Iterator<Item = Vec<u8>> {
-        keyring.keys.iter().rev().map(move |key| {
-            let cipher = create_copy_cipher(key, self.id, hospital, bucket);
-            write_envelope(key, &[&cipher.seal_content(&self.secret)]).into()
-        })
+    ) -> Vec<Vec<u8>> {
+        let sealing_key_id = keyring.get_sealing_key_id();
+        let keys = keyring.keys.iter();
+        let keys = keys.skip_while(|key| key.id != sealing_key_id);
+        let mut copies = Vec::from_iter(keys.map(|key| self.seal_copy(key, hospital, bucket)));
+        copies.reverse();
+        copies
+    }
+
+    /// Returns the copies that `stored_copies` lacks, newest first, under the keys that follow the
+    /// earliest one with a copy. The sealing key of `keyring` does not count, because it may be outdated.
+    pub fn seal_missing_copies(
+        &self,
+        keyring: &Keyring,
+        hospital: HospitalId,
+        bucket: &str,
+        stored_copies: &[&[u8]],
+    ) -> Vec<Vec<u8>> {
+        let is_missing = |copy: &Vec<u8>| !stored_copies.contains(&copy.as_slice());
+        let keys = keyring.keys.iter();
+        let copies = keys.map(|key| self.seal_copy(key, hospital, bucket));
+        let mut copies = Vec::from_iter(copies.skip_while(is_missing).filter(is_missing));
+        copies.reverse();
+        copies
+    }
+
+    /// Equal arguments give equal copies.
+    fn seal_copy(&self, key: &HospitalKey, hospital: HospitalId, bucket: &str) -> Vec<u8> {
+        let cipher = create_copy_cipher(key, self.id, hospital, bucket);
+        write_envelope(key, &[&cipher.seal_content(&self.secret)]).into()
     }
 
     pub fn get_id(&self) -> NameKeyId {
@@ -142,7 +168,7 @@ mod tests {
     fn any_hospital_key_opens_the_name_key_of_its_own_bucket() {
         let (mut keyring, name_key) = (Keyring::generate(), NameKey::generate());
         keyring.add_key();
-        let copies = Vec::from_iter(name_key.seal_copies(&keyring, HOSPITAL, "scans"));
+        let copies = name_key.seal_first_copies(&keyring, HOSPITAL, "scans");
         let open_id = |keys: &[HospitalKey], bucket| {
             let keyring = Keyring {
                 keys: keys.to_vec(),
@@ -156,5 +182,30 @@ mod tests {
             assert_eq!(open_id(keys, "other"), Err(SealError::UnknownNameKey));
         }
         assert!(open_id(&Keyring::generate().keys, "scans").is_err());
+    }
+
+    #[test]
+    fn no_key_before_the_sealing_key_of_the_creation_gets_a_copy() {
+        let (mut keyring, name_key) = (Keyring::generate(), NameKey::generate());
+        let id = keyring.add_key();
+        let mut outdated_keyring = keyring.clone();
+        keyring.activate_key(id).unwrap();
+        let mut copies = name_key.seal_first_copies(&keyring, HOSPITAL, "scans");
+        outdated_keyring.add_key();
+        for expected_count in [1, 0] {
+            let stored = Vec::from_iter(copies.iter().map(Vec::as_slice));
+            let added = name_key.seal_missing_copies(&outdated_keyring, HOSPITAL, "scans", &stored);
+            assert_eq!(added.len(), expected_count);
+            copies.extend(added);
+        }
+        let results = outdated_keyring.keys.chunks(1).map(|keys| {
+            let keyring = Keyring {
+                keys: keys.to_vec(),
+                unbacked_original: None,
+            };
+            let copies = copies.iter().map(Vec::as_slice);
+            NameKey::open_copies(&keyring, HOSPITAL, "scans", name_key.id, copies).is_ok()
+        });
+        assert_eq!(Vec::from_iter(results), [false, true, true]);
     }
 }
