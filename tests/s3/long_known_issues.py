@@ -4,7 +4,6 @@ import ctypes
 import hashlib
 import json
 import os
-import re
 import shutil
 import signal
 import socket
@@ -12,19 +11,17 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
-from cluster import BINARY, PREVIOUS_BINARY, is_running, run_command, start_cluster, wait_until
+from cluster import BINARY, PREVIOUS_BINARY, run_command, start_cluster, wait_until
 from lifecycle_rules import SHORT_DAYS, put_rules, sum_metric
-from proxy import start_delay_proxy
 from raw_client import RawClient, encode_base64
 from samples import list_keys, list_versions, set_versioning
-from test_keyring import get_keyring_path, rotate_key
+from slow_catalog import put_long_delete_markers, throttle_catalog_link
 from test_mixed_releases import install_binary
-from test_sealed_names import create_bucket
 
 CLONE_NEWNET = 0x40000000
 FIRST_GROUP_ID = 61000
@@ -60,35 +57,12 @@ def put_objects(cluster, bucket, keys, body=b""):
         list(pool.map(lambda key: s3.put_object(Bucket=bucket, Key=key, Body=body), keys))
 
 
-def put_long_delete_markers(cluster, bucket, batch_count):
-    """Each batch adds 1 MB to a scan of `bucket`."""
-    s3 = cluster.create_client()
-    set_versioning(s3, bucket)
-    for batch in range(batch_count):
-        objects = [{"Key": f"other/{batch}/{index}".ljust(1024, "x")} for index in range(1000)]
-        assert "Errors" not in s3.delete_objects(Bucket=bucket, Delete={"Objects": objects, "Quiet": True})
-
-
 def require_root_programs(*names):
     if os.geteuid() != 0:
         pytest.skip("needs root")
     for name in names:
         if not shutil.which(name):
             pytest.skip(f"needs {name}")
-
-
-@contextmanager
-def throttle_catalog_link(cluster, gateway, delay_s=0, bytes_per_second=None):
-    """Restart `gateway` with a proxy to each catalog replica."""
-    config = Path(gateway["config_file"])
-    with ExitStack() as proxies:
-        for replica in cluster.list_processes(role="catalog"):
-            address = proxies.enter_context(start_delay_proxy(replica["listen_address"], delay_s, bytes_per_second))
-            config.write_text(config.read_text().replace(f'"{replica["listen_address"]}"', f'"{address}"'))
-        if is_running(cluster.get_pid(gateway)):
-            cluster.stop_process(gateway, signal.SIGTERM)
-        cluster.start_process(gateway)
-        yield
 
 
 @contextmanager
@@ -112,19 +86,6 @@ def reserve_address():
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reservation.bind(("127.0.0.1", 0))
         yield f"127.0.0.1:{reservation.getsockname()[1]}"
-
-
-def test_keyring_from_before_a_rotation_opens_no_name_of_a_later_bucket():
-    with start_cluster() as cluster:
-        old_keyring, config = cluster.directory / "old-keyring", Path(cluster.get_gateway()["config_file"])
-        old_keyring.write_bytes(get_keyring_path(cluster, 0).read_bytes())
-        old_keyring.chmod(0o600)
-        old_config = config.with_name("old.toml")
-        old_config.write_text(re.sub("keyring_file = .*", f'keyring_file = "{old_keyring}"', config.read_text()))
-        rotate_key(cluster, 0)
-        bucket = create_bucket(cluster.create_client())
-        message = run_program("object", "inspect", f"s3://{bucket}/k", "--config", old_config).stderr
-        check_outcome("opens the name key" in message, f"the old keyring has sealed a name: {message}")
 
 
 def test_old_delete_markers_expire_beside_a_retained_count():
@@ -153,42 +114,6 @@ def test_changed_rules_apply_during_another_scan():
             wait_until(lambda: time.sleep(1) or not list_versions(s3, bucket, "DeleteMarkers"), "the expiry", 240)
             delay_s = time.monotonic() - started_at
         check_outcome(delay_s < 45, f"the marker expired after {delay_s:.0f} s")
-
-
-def test_waiting_listings_do_not_block_other_reads():
-    """The gateway runs 64 reads per thread, and its scan takes 40 s."""
-    with start_cluster("--gateways", 2, *TWO_THREADS) as cluster:
-        cluster.stop_process(cluster.get_gateway(1))
-        bucket, sealed_bucket = cluster.create_bucket(), create_bucket(cluster.create_client())
-        put_objects(cluster, bucket, ["k"], b"report")
-        put_long_delete_markers(cluster, sealed_bucket, 22)
-        with throttle_catalog_link(cluster, cluster.get_gateway(1), 0, 750_000), ThreadPoolExecutor(150) as pool:
-            raw, outcomes = RawClient(cluster, 1), set()
-            listings = [pool.submit(raw.send_signed, "GET", f"/{sealed_bucket}?prefix={it}") for it in range(150)]
-            while not listings[0].done():
-                outcomes.add(raw.send_signed("GET", f"/{bucket}/k").outcome)
-                time.sleep(0.5)
-        assert outcomes
-        check_outcome(outcomes == {(200, None)}, f"outcomes={outcomes}")
-
-
-def test_sealed_bucket_is_listed_during_a_recursive_deletion():
-    """Several keys are deleted within each round trip of the listing's gateway."""
-    with start_cluster("--gateways", 2) as cluster:
-        s3, keys = cluster.create_client(), [f"2019/{index:04}" for index in range(1000)]
-        bucket = create_bucket(s3)
-        put_objects(cluster, bucket, [*keys, "2026/0"])
-        with throttle_catalog_link(cluster, cluster.get_gateway(1), 0.3), ThreadPoolExecutor(1) as pool:
-            raw, target = RawClient(cluster, 1), f"/{bucket}?delimiter=%2F"
-            assert b"2019/" in raw.send_signed("GET", target).body
-            deletions = [
-                pool.submit(lambda key: (s3.delete_object(Bucket=bucket, Key=key), time.sleep(0.02)), key)
-                for key in keys
-            ]
-            deletions[20].result()
-            response = raw.send_signed("GET", target)
-        assert b"2026/" in response.body, response.body
-        check_outcome(b"2019/" in response.body, f"no listing during the deletion: {response.body[-300:]}")
 
 
 def test_catalog_survives_an_inbound_block_of_two_replicas():
