@@ -50,6 +50,35 @@ command and a new field of a row, and lose nothing while they are off. `max_feat
 as an older release would. This does not exercise an older binary's decoder; the first release after 0.2.0 can.
 The test fails when the level check is removed.
 
+## Rolling upgrades start from a finalized 0.9.0
+
+**Problem.** Release 0.10.0 served levels 6 to 10. Level 6 has no tickets, lease or fence, so gateways and nodes had a second
+mechanism for each, and every fix had to hold in both. A restore at level 6 had no fence, which was a known way to lose data.
+
+| Option | Result |
+|---|---|
+| Keep levels 6 to 8 | Two orders of mutations and two detections of a restore, and CI builds two old releases |
+| Serve from level 7 | Ends the second mechanisms, but keeps two levels that no test ran with their own releases |
+| Raise the level at the first start | One upgraded replica that wins an election would make the change irreversible for all |
+| **Serve from level 9, and reach it through the gate that level 6 had** | Chosen. It costs a cluster below level 9 a full stop, or a rolling upgrade to 0.9.0 first |
+
+The state machine keeps every rule flag of the old levels, because logs and archives replay under them.
+
+Three things did not follow from changing the constant:
+
+- The gate knew an older process by a missing field, which releases 0.7.0 and 0.8.0 send. It now compares the range. Release 0.9.0
+  supports level 9 and blocks nothing, so a restore in the middle of a rolling upgrade does not wait for the operators.
+- A leader of 0.9.0 at level 8 confirms `RaiseToServedLevel`, which means level 6 to it. The new command would have printed that it had
+  raised the level. The request has a new number, which that leader refuses.
+- A backup of level 6 is now raised before it serves, so it fences the nodes, and deletions wait for a settled head. If the nodes have
+  no head, there is no map to adopt. A node then offers each group that the restored map does not give it to the owner, and deletes
+  only what the owner confirms, as after any release. Placement no longer steers by the nodes' lists of such groups.
+
+The transport keeps the versions of releases 0.6 to 0.8. Without them a process would fail in its handshake instead of learning the
+level, and the gate could not hear an older process.
+
+The tests that need a catalog below level 9 run release 0.9.0 on the recorded clusters of 0.6.0 and 0.8.0.
+
 ## Causes and duplicates
 
 A node could test its advertised address by connecting to itself, but that fails behind a NAT without hairpinning and

@@ -23,7 +23,6 @@ from botocore.exceptions import ClientError
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = str(Path(os.environ.get("CORAVEL_BINARY", REPOSITORY / "target/release/coravel")).resolve())
 PREVIOUS_BINARY = str(os.environ.get("CORAVEL_0_9_BINARY", REPOSITORY / "target/tools/release-0.9/coravel"))
-OLDEST_BINARY = str(os.environ.get("CORAVEL_0_6_BINARY", REPOSITORY / "target/tools/release-0.6/coravel"))
 # Runs the suite with sealed names as the gateways' default.
 SEALS_NAMES = bool(os.environ.get("CORAVEL_TEST_SEALED_NAMES"))
 STRIPE_SIZE = 256 << 10

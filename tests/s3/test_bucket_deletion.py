@@ -7,13 +7,13 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from botocore.exceptions import ClientError
 
-from cluster import BINARY, OLDEST_BINARY, expect_error, start_cluster
+from cluster import BINARY, PREVIOUS_BINARY, expect_error, start_cluster
 from samples import set_versioning
 
 
 @pytest.fixture(scope="module")
-def level_6_cluster():
-    with start_cluster("--gateways", 1, binary=OLDEST_BINARY) as cluster:
+def level_9_cluster():
+    with start_cluster("--gateways", 1, binary=PREVIOUS_BINARY) as cluster:
         gateway = cluster.get_gateway()
         cluster.stop_process(gateway, signal.SIGTERM)
         cluster.start_process(gateway | {"command": [BINARY, *gateway["command"][1:]]})
@@ -21,7 +21,6 @@ def level_6_cluster():
 
 
 def create_configurer(cluster, bucket):
-    """The access key of a cluster that release 0.6 created has no configure right."""
     return cluster.create_client(0, cluster.create_key("--configure", bucket, "--max-retention", "2days"))
 
 
@@ -35,10 +34,8 @@ def set_tags(s3, bucket):
     s3.put_bucket_tagging(Bucket=bucket, Tagging={"TagSet": [{"Key": "a", "Value": "b"}]})
 
 
-@pytest.mark.parametrize(
-    ("cluster_name", "configure_bucket"),
-    [*(("cluster", step) for step in [enable_object_lock, set_versioning, set_tags]), ("level_6_cluster", set_tags)],
-)
+@pytest.mark.parametrize("cluster_name", ["cluster", "level_9_cluster"])
+@pytest.mark.parametrize("configure_bucket", [enable_object_lock, set_versioning, set_tags])
 def test_deletion_of_a_configured_bucket_needs_both_rights(request, cluster_name, configure_bucket):
     cluster = request.getfixturevalue(cluster_name)
     s3, bucket = cluster.create_client(), cluster.create_bucket()
@@ -50,13 +47,12 @@ def test_deletion_of_a_configured_bucket_needs_both_rights(request, cluster_name
     cluster.create_client(0, cluster.create_key("--write", bucket, "--configure", bucket)).delete_bucket(Bucket=bucket)
 
 
-@pytest.mark.parametrize("cluster_name", ["cluster", "level_6_cluster"])
+@pytest.mark.parametrize("cluster_name", ["cluster", "level_9_cluster"])
 def test_write_key_deletes_a_bucket_whose_settings_protect_nothing(request, cluster_name):
     cluster = request.getfixturevalue(cluster_name)
     bucket = cluster.create_bucket()
     s3, writer = create_configurer(cluster, bucket), cluster.create_client(0, cluster.create_key("--write", bucket))
-    if cluster_name == "cluster":
-        set_versioning(s3, bucket, "Suspended")
+    set_versioning(s3, bucket, "Suspended")
     s3.put_public_access_block(Bucket=bucket, PublicAccessBlockConfiguration={"BlockPublicAcls": True})
     rules = [{"AllowedMethods": ["GET"], "AllowedOrigins": ["*"]}]
     writer.put_bucket_cors(Bucket=bucket, CORSConfiguration={"CORSRules": rules})

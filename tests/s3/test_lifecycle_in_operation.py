@@ -11,11 +11,11 @@ from pathlib import Path
 import pytest
 
 from clients import run_mc, run_s3api
-from cluster import BINARY, OLDEST_BINARY, expect_error, run_command, start_cluster, wait_until
+from cluster import BINARY, run_command, start_cluster, wait_until
 from lifecycle_rules import AFTER_ONE_DAY, DAY_S, SHORT_DAYS, list_expired_keys, put_rules, sum_metric, wait_for_absence
+from recorded_cluster import start_level_6_cluster, upgrade_with_full_stop
 from samples import check_object, generate_bytes, list_keys, list_versions, put_version, set_versioning
 from test_clock_skew import add_faketime, requires_faketime
-from test_mixed_releases import install_binary
 from test_status_after_restore import restore_catalog
 
 SHORT_LEASE = ("--set", "catalog.replication.lease_duration=6s")
@@ -187,19 +187,15 @@ def test_rules_of_aws_cli_and_mc_apply_during_a_rebuild():
             check_object(s3, bucket, key, content)
 
 
-def test_upgraded_cluster_gains_rules_at_finalize():
-    with start_cluster("--gateways", 1, binary=OLDEST_BINARY) as cluster:
+def test_upgraded_cluster_applies_rules_to_its_old_objects():
+    with start_level_6_cluster() as cluster:
         s3, bucket = cluster.create_client(), cluster.create_bucket()
         put_version(s3, bucket, "k", Tagging="a=b")
-        with Path(cluster.get_gateway()["config_file"]).open("a") as config:
-            config.write(f'\n[gateway.lifecycle]\ntest_day_duration = "{DAY_S}s"\n')
         # `coravel dev up` of earlier releases does not mark its root.
         reissue_root_certificate(cluster, is_development=True)
-        install_binary(cluster, cluster.list_processes(), BINARY)
+        upgrade_with_full_stop(cluster, "--set", f"gateway.lifecycle.test_day_duration={DAY_S}s")
         s3 = cluster.create_client(0, cluster.create_key("--read", bucket, "--write", bucket, "--configure", bucket))
         rule = {"Filter": {"Tag": {"Key": "a", "Value": "b"}}, "NoncurrentVersionExpiration": {"NoncurrentDays": 1}}
-        with expect_error("NotImplemented"):
-            put_rules(s3, bucket, rule)
         cluster.run_admin_command("upgrade", "finalize")
         put_rules(s3, bucket, rule)
         set_versioning(s3, bucket)

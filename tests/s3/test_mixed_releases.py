@@ -1,15 +1,12 @@
-"""The S3 operations of release 0.6.0, in the states of a rolling upgrade and of its roll-back."""
+"""The S3 operations in the states of a rolling upgrade and of its roll-back."""
 
 import os
 import signal
 import urllib.request
 
-import pytest
-
 from cluster import (
     BINARY,
     MIN_PART_SIZE,
-    OLDEST_BINARY,
     PREVIOUS_BINARY,
     expect_error,
     run_command,
@@ -118,9 +115,8 @@ def check_state_hashes(replicas):
         assert read_counter(replica, "snapshots_installed") == 0, replica["name"]
 
 
-@pytest.mark.parametrize("old_binary", [OLDEST_BINARY, PREVIOUS_BINARY], ids=["oldest", "previous"])
-def test_gateways_of_both_releases_serve_each_operation_before_finalize(old_binary):
-    with start_cluster("--gateways", 2, binary=old_binary) as cluster:
+def test_gateways_of_both_releases_serve_each_operation_before_finalize():
+    with start_cluster("--gateways", 2, binary=PREVIOUS_BINARY) as cluster:
         replicas, nodes = (cluster.list_processes(role=role) for role in ["catalog", "node"])
         clients = {"old": cluster.create_client(0), "new": cluster.create_client(1)}
         install_binary(cluster, [cluster.get_gateway(1)], BINARY)
@@ -129,7 +125,7 @@ def test_gateways_of_both_releases_serve_each_operation_before_finalize(old_bina
         for stage, processes, binary in [
             ("mixed", [*replicas[:3], *nodes[:3]], BINARY),
             ("upgraded", [*replicas[3:], *nodes[3:]], BINARY),
-            ("rolled-back", replicas, old_binary),
+            ("rolled-back", replicas, PREVIOUS_BINARY),
         ]:
             install_binary(cluster, processes, binary)
             cluster.wait_for_full_redundancy()
@@ -140,6 +136,6 @@ def test_gateways_of_both_releases_serve_each_operation_before_finalize(old_bina
                     assert read_body(s3, Bucket=bucket, Key="multipart") == body, f"{bucket} in stage {stage}"
             check_state_hashes(replicas)
             cluster.wait_for_full_redundancy()
-            for status_binary in [old_binary, BINARY]:
+            for status_binary in [PREVIOUS_BINARY, BINARY]:
                 text = run_command(status_binary, "status", "--config", cluster.description["admin_config"])
                 assert f"Objects:     {3 * len(bodies)} in " in text, text

@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 
 from clients import run_mc, run_s3api
-from cluster import BINARY, OLDEST_BINARY, SEALS_NAMES, expect_error, run_command, start_cluster, wait_until
+from cluster import BINARY, SEALS_NAMES, expect_error, run_command, start_cluster, wait_until
 from raw_client import RawClient, read_response
 from samples import check_object, list_keys, list_versions, put_version, set_versioning, upload_in_parts
 from test_erasure import erase_immediately, salvage_contents
@@ -82,18 +82,6 @@ def test_location_selects_the_form_of_a_new_bucket(s3, bucket):
     version_id = put_version(s3, sealed, "k", ObjectLockLegalHoldStatus="ON")
     with expect_error("AccessDenied"):
         s3.delete_object(Bucket=sealed, Key="k", VersionId=version_id)
-
-
-def test_sealed_bucket_needs_the_finalized_upgrade():
-    with start_cluster("--gateways", 1, binary=OLDEST_BINARY) as cluster:
-        gateway = cluster.get_gateway()
-        cluster.stop_process(gateway)
-        cluster.start_process(gateway | {"command": [BINARY, *gateway["command"][1:]]})
-        s3 = cluster.create_client()
-        with expect_error("NotImplemented"):
-            create_bucket(s3)
-        assert s3.list_buckets()["Buckets"] == []
-        assert list_keys(s3, create_bucket(s3, "plain-names")) == []
 
 
 def list_pages(s3, operation, bucket, page_size, options):

@@ -9,7 +9,8 @@ from functools import partial
 import pytest
 
 import clients
-from cluster import BINARY, OLDEST_BINARY, SEGMENT_SIZE, expect_error, run_command, start_cluster, wait_until
+from cluster import BINARY, SEGMENT_SIZE, expect_error, run_command, start_cluster, wait_until
+from recorded_cluster import start_level_6_cluster, upgrade_with_full_stop
 from samples import check_object, generate_bytes, list_versions, put_version, set_versioning
 
 DATE = f"{datetime.now(UTC) + timedelta(days=30):%FT%TZ}"
@@ -102,26 +103,15 @@ def test_old_versions_are_rebuilt_and_salvaged_while_tools_use_locks(tmp_path):
         assert [contents.index(path.read_bytes()) for path in candidates] == [0, 1, 2]
 
 
-def test_upgraded_cluster_gains_versions_at_finalize():
-    with start_cluster("--gateways", 1, binary=OLDEST_BINARY) as cluster:
+def test_upgraded_cluster_has_its_old_objects_as_null_versions():
+    with start_level_6_cluster() as cluster:
         bucket = cluster.create_bucket()
         for key in ["k", "deleted"]:
             put_version(cluster.create_client(), bucket, key, b"old")
-        for process in cluster.list_processes():
-            cluster.stop_process(process, signal.SIGTERM)
-            cluster.start_process(process | {"command": [BINARY, *process["command"][1:]]})
+        upgrade_with_full_stop(cluster)
         rights = ["--read", "*", "--write", "*", "--configure", "*"]
         key = json.loads(cluster.run_gateway_command("access-key", "create", *rights))
         s3 = cluster.create_client(0, key)
-        for send_request in [
-            lambda: set_versioning(s3, bucket),
-            lambda: s3.list_object_versions(Bucket=bucket),
-            lambda: s3.create_bucket(Bucket="locked", ObjectLockEnabledForBucket=True),
-            lambda: put_version(s3, bucket, "k", ObjectLockLegalHoldStatus="ON"),
-            lambda: s3.delete_object(Bucket=bucket, Key="k", VersionId="0" * 48),
-        ]:
-            with pytest.raises(s3.exceptions.ClientError, match=r"NotImplemented.*coravel upgrade finalize"):
-                send_request()
         with expect_error("NoSuchVersion"):
             s3.get_object(Bucket=bucket, Key="k", VersionId="0" * 48)
         s3.delete_object(Bucket=bucket, Key="deleted", VersionId="null")

@@ -1,6 +1,6 @@
 """The status must show a wiped node's gaps while the leader, the nodes and the command run different releases.
 
-Two operators are down, and a third is emptied. Needs scripts/build-old-release 0.6.
+Two operators are down, and a third is emptied. Needs scripts/build-old-release 0.9.
 """
 
 import shutil
@@ -8,11 +8,10 @@ import sys
 from pathlib import Path
 
 from harness import log_message, run_case, wait_until
-from known_support import OLDEST_BINARY, require_ready, sum_metric
+from known_support import PREVIOUS_BINARY, require_ready, sum_metric
 from restore_support import RestoreCluster, check_precondition
 from wrong_bytes_support import EMPTIED_NODE, list_unrecoverable_objects
 
-# More than the 128 missing segments that a report of release 0.6.0 names.
 OBJECT_COUNT = 150
 
 
@@ -25,15 +24,19 @@ def restart_processes(cluster, names, binary):
 
 
 def find_bug():
-    check_precondition(OLDEST_BINARY.exists(), f"{OLDEST_BINARY} does not exist")
-    old_binary, new_binary = str(OLDEST_BINARY), str(Path(sys.argv[1]).resolve())
+    check_precondition(PREVIOUS_BINARY.exists(), f"{PREVIOUS_BINARY} does not exist")
+    old_binary, new_binary = str(PREVIOUS_BINARY), str(Path(sys.argv[1]).resolve())
     sys.argv[1] = old_binary
     with RestoreCluster("gaps-during-upgrade") as cluster:
         cluster.put_objects([f"study{index}" for index in range(OBJECT_COUNT)])
         check_precondition(cluster.wait_for_redundancy(30), "no full redundancy after 30 s")
         for name in [EMPTIED_NODE, "op1-node0", "op2-node0"]:
             cluster.kill_process(name)
-        shutil.rmtree(cluster.processes[EMPTIED_NODE]["data_dir"])
+        # The node keeps its disk's identity, so that four operators renew the catalog's lease.
+        data_directory = Path(cluster.processes[EMPTIED_NODE]["data_dir"])
+        for group_directory in (data_directory / "projections").iterdir():
+            shutil.rmtree(group_directory)
+        (data_directory / "checkpoint").unlink(missing_ok=True)
         cluster.processes[EMPTIED_NODE]["command"][0] = new_binary
         cluster.start_process(EMPTIED_NODE)
 

@@ -1,14 +1,14 @@
 """MON-3: `status --unrecoverable` must list all objects whose repair fails on wrong bytes that no source reports.
 
-Two operators store wrong bytes with valid checksums and still run 0.6.0. A third is emptied.
---control upgrades those two as well. Needs scripts/build-old-release 0.6.
+Two operators store wrong bytes with valid checksums and still run 0.9.0. A third is emptied.
+--control upgrades those two as well. Needs scripts/build-old-release 0.9.
 """
 
 import sys
 from pathlib import Path
 
 from harness import log_message, run_case, wait_until
-from known_support import OLDEST_BINARY, require_ready
+from known_support import PREVIOUS_BINARY, require_ready
 from restore_support import IS_CONTROL, RestoreCluster, check_precondition
 from wrong_bytes_support import list_unrecoverable_objects, provoke_repair_failures
 
@@ -17,8 +17,8 @@ OBJECT_COUNT = 40
 
 
 def find_bug():
-    check_precondition(OLDEST_BINARY.exists(), f"{OLDEST_BINARY} does not exist")
-    new_binary, sys.argv[1] = str(Path(sys.argv[1]).resolve()), str(OLDEST_BINARY)
+    check_precondition(PREVIOUS_BINARY.exists(), f"{PREVIOUS_BINARY} does not exist")
+    new_binary, sys.argv[1] = str(Path(sys.argv[1]).resolve()), str(PREVIOUS_BINARY)
     with RestoreCluster("unverified-sources") as cluster:
         cluster.binary = new_binary
         for name, process in cluster.processes.items():

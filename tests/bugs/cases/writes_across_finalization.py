@@ -1,9 +1,8 @@
-"""Writes that are in flight during `upgrade finalize` from 0.6.0 must succeed, and keep their order.
+"""Writes that are in flight during `upgrade finalize` from 0.9.0 must succeed, and keep their order.
 
-Needs scripts/build-old-release 0.6.
+Needs scripts/build-old-release 0.9.
 """
 
-import os
 import signal
 import sys
 import threading
@@ -12,10 +11,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import Cluster, log_message, run_case, wait_until
-from known_support import pause_process, read_response, require_condition, require_ready, require_success
-
-DEFAULT_OLD_BINARY = Path(__file__).resolve().parents[3] / "target/tools/release-0.6/coravel"
-OLD_BINARY = Path(os.environ.get("CORAVEL_0_6_BINARY", DEFAULT_OLD_BINARY))
+from known_support import (
+    PREVIOUS_BINARY,
+    pause_process,
+    read_response,
+    require_condition,
+    require_ready,
+    require_success,
+)
 
 
 def upgrade_processes(cluster, binary):
@@ -41,8 +44,8 @@ def write_sequentially(client, key, is_finished):
 
 
 def run_scenario():
-    require_condition(OLD_BINARY.exists(), f"{OLD_BINARY} does not exist")
-    new_binary, sys.argv[1] = str(Path(sys.argv[1]).resolve()), str(OLD_BINARY)
+    require_condition(PREVIOUS_BINARY.exists(), f"{PREVIOUS_BINARY} does not exist")
+    new_binary, sys.argv[1] = str(Path(sys.argv[1]).resolve()), str(PREVIOUS_BINARY)
     with Cluster("finalization", "--gateways", "2") as cluster, ThreadPoolExecutor(8) as pool:
         client = cluster.create_client()
         require_success(client, "PUT", "/scans/")
@@ -55,7 +58,7 @@ def run_scenario():
         is_finished = threading.Event()
         writers = [pool.submit(write_sequentially, cluster.create_client(), index, is_finished) for index in range(4)]
         try:
-            # This request has its estimated position, and sends its commit only at level 7.
+            # This request has its ticket, and sends its commit only at level 10.
             nodes = cluster.list_names("node")[:2]
             for name in nodes:
                 pause_process(cluster, name)

@@ -20,8 +20,8 @@ from pathlib import Path
 
 from harness import MIB, Cluster, is_running, require_capability, require_programs, require_root, wait_until
 
-DEFAULT_OLDEST_BINARY = Path(__file__).resolve().parents[3] / "target/tools/release-0.6/coravel"
-OLDEST_BINARY = Path(os.environ.get("CORAVEL_0_6_BINARY", DEFAULT_OLDEST_BINARY))
+DEFAULT_PREVIOUS_BINARY = Path(__file__).resolve().parents[3] / "target/tools/release-0.9/coravel"
+PREVIOUS_BINARY = Path(os.environ.get("CORAVEL_0_9_BINARY", DEFAULT_PREVIOUS_BINARY))
 IS_CONTROL = "--control" in sys.argv
 BLOCK_SIZE = 4096
 SECTOR_SIZE = 512

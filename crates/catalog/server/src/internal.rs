@@ -245,8 +245,9 @@ pub enum AdminRequest {
     /// Reply: `CommandOutcome`.
     #[n(3)]
     ConfirmDisk,
-    /// Leader. Reply: `()`, once the feature level is at least `FeatureRange::SERVED.min`.
-    #[n(190)]
+    /// Leader. Reply: `()`, once the feature level is at least `FeatureRange::SERVED.min`. The
+    /// number changes with that level, so that no older leader confirms it: 190 means level 6.
+    #[n(191)]
     RaiseToServedLevel,
 }
 

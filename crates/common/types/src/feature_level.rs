@@ -65,7 +65,7 @@ impl FeatureRange {
     /// The levels at which this release serves requests. Only code that reads stored data needs to
     /// know a lower one.
     pub const SERVED: Self = Self {
-        min: FeatureLevel::STRICT_RESTORE,
+        min: FeatureLevel::LIFECYCLE_AND_ERASURE,
         max: Self::READABLE.max,
     };
 
@@ -104,7 +104,7 @@ impl fmt::Display for UnsupportedLevel {
         write!(
             formatter,
             "a catalog replica of an older release serves feature level {level}, and this process \
-             (release {RELEASE}) supports {range}: either run release 0.6.0 everywhere and then \
+             (release {RELEASE}) supports {range}: either run release 0.9.0 everywhere and then \
              its `coravel upgrade finalize`, or stop every process, start them with this release \
              and run `coravel upgrade finalize`"
         )

@@ -14,7 +14,7 @@ use coravel_types::{FeatureLevel, FeatureRange};
 pub enum UpgradeCommand {
     /// Turn on the features of the release that every process runs. No roll-back follows this
     ///
-    /// A catalog below feature level 6, from an older release's disks or backup, serves nothing
+    /// A catalog below feature level 9, from an older release's disks or backup, serves nothing
     /// until this command has raised it to that level.
     Finalize {
         #[command(flatten)]
@@ -64,7 +64,9 @@ async fn raise_to_served_level(admin: &AdminArguments, old_level: FeatureLevel) 
     result.with_context(|| {
         format!(
             "cannot raise the feature level from {old_level} to {min}, which needs this release \
-             on every running process"
+             on every running process: either run release 0.9.0 everywhere and then its `coravel \
+             upgrade finalize`, or stop every process, start them with this release and repeat \
+             this command"
         )
     })?;
     Ok(print_line(format!(

@@ -1,8 +1,10 @@
-//! The binaries of this release and of earlier ones, which upgrade to it under load.
+//! The binaries of this release and of the previous one, which upgrades to it under load.
 
 use crate::{TestCluster, TestOptions};
 use anyhow::{Context, Result, ensure};
 use coravel_devcluster::{ClusterOptions, DevCluster, Role};
+use coravel_rpc::CatalogClient;
+use coravel_runtime::Executors;
 use std::env;
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
@@ -14,8 +16,6 @@ pub enum ReleaseVersion {
     Current,
     /// Release 0.9.0.
     Previous,
-    /// Release 0.6.0, the oldest from which a rolling upgrade starts.
-    Oldest,
 }
 
 impl ReleaseVersion {
@@ -28,11 +28,6 @@ impl ReleaseVersion {
                 "CORAVEL_0_9_BINARY",
                 "tools/release-0.9/coravel",
                 "scripts/build-old-release 0.9",
-            ),
-            Self::Oldest => (
-                "CORAVEL_0_6_BINARY",
-                "tools/release-0.6/coravel",
-                "scripts/build-old-release 0.6",
             ),
         };
         if let Some(path) = env::var_os(variable) {
@@ -105,6 +100,17 @@ async fn start_old_release(
 }
 
 impl TestCluster {
+    /// Returns a client with the identity of `gateway0`, to send the requests of another release.
+    pub fn connect_as_gateway(&self) -> Result<CatalogClient> {
+        let file = coravel_admin::ConfigFile::read(&self.get_process("gateway0")?.config_file)?;
+        let (service, _) = file.parse_process::<coravel_s3::GatewayConfig>(Role::Gateway)?;
+        let context = service.create_context(Role::Gateway, Executors::from_current_runtime())?;
+        Ok(CatalogClient::new(
+            context.endpoint,
+            context.catalog_addresses,
+        ))
+    }
+
     /// Restarts one process at a time with `release`, and waits until it has caught up.
     pub async fn install_release(
         &mut self,

@@ -120,7 +120,7 @@ impl DevCluster {
             .map(drop)
     }
 
-    /// Acts as the administrator of a directory that a release before 0.6.0 has written. Returns
+    /// Acts as the administrator of a directory that is below `FeatureRange::SERVED`. Returns
     /// `None` if the catalog is not available yet.
     async fn raise_to_served_level(&self) -> Option<()> {
         let catalog = self.administrator.get_catalog();

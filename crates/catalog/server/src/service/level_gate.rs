@@ -11,7 +11,7 @@ use coravel_catalog_state::InternalCommand;
 use coravel_protocol::catalog::{CatalogFailure, CatalogRequest, QueryOutcome};
 use coravel_protocol::process::ProcessResponse;
 use coravel_protocol::query::{GetProcess, Query, TypedQuery};
-use coravel_types::{FeatureLevel, FeatureRange, Identity};
+use coravel_types::{FeatureLevel, FeatureRange, Identity, SoftwareVersion};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,13 +19,13 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 const MIN_SERVED_LEVEL: FeatureLevel = FeatureRange::SERVED.min;
-/// A process of releases 0.2.0 to 0.6.0 repeats a refused `GetProcess` at every replica within 5 s.
+/// A process of releases 0.2.0 to 0.8.0 repeats a refused `GetProcess` at every replica within 5 s.
 const OBSERVATION_TIME: Duration = Duration::from_secs(6);
 const RAISE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct LevelGate {
     created_at: Instant,
-    /// The time of the last request of each process of an older release.
+    /// The time of the last request of each process that does not support `MIN_SERVED_LEVEL`.
     older_processes: Mutex<BTreeMap<Identity, Instant>>,
     confirmation: Notify,
 }
@@ -80,7 +80,9 @@ async fn read_unserved_level(replica: &Replica) -> Result<Option<FeatureLevel>, 
 fn describe_unserved_level(level: FeatureLevel) -> String {
     format!(
         "the catalog is at feature level {level}, and serves nothing below level \
-         {MIN_SERVED_LEVEL}: the administrator raises it with `coravel upgrade finalize`"
+         {MIN_SERVED_LEVEL}: the administrator raises it with `coravel upgrade finalize` of \
+         release {}",
+        SoftwareVersion::get_own().release
     )
 }
 
@@ -98,9 +100,10 @@ pub async fn intercept_request(
         CatalogRequest::Query(Query::GetProcess(query), ..) => Some(query),
         _ => None,
     };
-    if caller != Identity::Admin
-        && process_query.is_some_and(|query| query.feature_levels.is_none())
-    {
+    let lacks_served_level = |query: &GetProcess| {
+        !(query.feature_levels).is_some_and(|range| range.contains_level(MIN_SERVED_LEVEL))
+    };
+    if caller != Identity::Admin && process_query.is_some_and(lacks_served_level) {
         replica
             .level_gate
             .older_processes

@@ -5,13 +5,12 @@ use crate::archive_faults::{
     start_with_unchained_generation, wait_for_generation_after, write_log,
 };
 use crate::cluster::{HOSTS, copy_directory};
-use coravel_catalog::ReplicaError;
+use coravel_catalog::{CatalogAdmin, ReplicaError};
 use coravel_catalog_raft::storage::LogRecord;
 use coravel_catalog_raft::types::CommandBatch;
 use coravel_catalog_state::{EpochRecord, InternalCommand, LogCommand};
-use coravel_protocol::command::Command;
 use coravel_protocol::history::{Branch, BranchId};
-use coravel_types::{CatalogHostId, FeatureLevel, Identity, SoftwareVersion};
+use coravel_types::Identity;
 use openraft::EntryPayload;
 use std::fs;
 
@@ -117,17 +116,9 @@ async fn finalization_starts_a_generation_that_the_previous_one_can_replace() {
     let (mut cluster, archive, unchained) = start_with_unchained_generation().await;
     let stale = cluster.get_path("stale");
     copy_directory(&unchained, &stale);
-    for host in HOSTS {
-        let client = cluster.create_client(Identity::Catalog(CatalogHostId(host)));
-        let registration = Command::RegisterSoftware(SoftwareVersion::get_own());
-        client.run_command(registration).await.unwrap();
-    }
-    let admin = cluster.create_client(Identity::Admin);
-    let min_level = FeatureLevel::TICKETS_AND_LEASES;
-    admin
-        .run_command(Command::FinalizeUpgrade { min_level })
-        .await
-        .unwrap();
+    let endpoint = cluster.create_endpoint(Identity::Admin);
+    let admin = CatalogAdmin::new(endpoint, cluster.addresses.clone());
+    admin.raise_to_served_level().await.unwrap();
     let chained = wait_for_generation_after(&archive, &unchained).await;
     let expected = commit_and_archive(&cluster, "after", &[1]).await;
     cluster.crash_hosts(&HOSTS).await;

@@ -4,9 +4,9 @@ use crate::archive_identity::start_at_level;
 use crate::backups::{start_with_archive, wait_for_archive};
 use crate::cluster::{Cluster, GATEWAY, HOSTS, copy_directory, wait_until};
 use coravel_catalog::{ReplicaError, RestoreOptions, RestoreSummary, restore_data_dir};
-use coravel_catalog_raft::storage::{LogFiles, LogRecord};
-use coravel_catalog_raft::types::{CommandBatch, LogId, ReplicaId};
-use coravel_catalog_state::{InternalCommand, LogCommand};
+use coravel_catalog_raft::storage::{AppliedState, LogFiles, LogRecord};
+use coravel_catalog_raft::types::{CommandBatch, Entry, LogId, ReplicaId};
+use coravel_catalog_state::{InternalCommand, LogCommand, StateMachine};
 use coravel_protocol::catalog::CatalogRequest;
 use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::query::GetPosition;
@@ -251,19 +251,61 @@ pub async fn wait_for_generation_after(archive: &Path, generation: &Path) -> Pat
 
 /// Returns a cluster, the archive of its host 1, and the only generation in that.
 pub async fn start_with_generation() -> (Cluster, PathBuf, PathBuf) {
-    wait_for_first_generation(start_with_archive(NEVER).await).await
-}
-
-/// Like `start_with_generation`, at feature level 6.
-pub async fn start_with_unchained_generation() -> (Cluster, PathBuf, PathBuf) {
-    wait_for_first_generation(start_at_level(FeatureLevel::STRICT_RESTORE).await).await
-}
-
-async fn wait_for_first_generation(cluster: Cluster) -> (Cluster, PathBuf, PathBuf) {
+    let cluster = start_with_archive(NEVER).await;
     wait_for_archive(&cluster, 1).await;
     commit_and_archive(&cluster, "before", &[1]).await;
     let archive = cluster.get_path("archive/host-1");
     let generation = list_paths(&archive).remove(0);
+    (cluster, archive, generation)
+}
+
+/// Like `start_with_generation`, with more commits and with stopped replicas.
+async fn write_generation() -> (Cluster, PathBuf, PathBuf) {
+    let (mut cluster, archive, generation) = start_with_generation().await;
+    commit_and_archive(&cluster, "after", &[1]).await;
+    cluster.crash_hosts(&HOSTS).await;
+    (cluster, archive, generation)
+}
+
+/// Like `start_with_generation`, at feature level 6, at which the catalog commits no command.
+pub async fn start_with_unchained_generation() -> (Cluster, PathBuf, PathBuf) {
+    let cluster = start_at_level(FeatureLevel::STRICT_RESTORE).await;
+    let archive = cluster.get_path("archive/host-1");
+    let generation = wait_until("the first generation exists", async || {
+        let mut paths = archive.exists().then(|| list_paths(&archive))?.into_iter();
+        paths.find(|path| !path.ends_with("pending"))
+    })
+    .await;
+    (cluster, archive, generation)
+}
+
+/// Like `write_generation`, with the log that a release which serves feature level 6 writes.
+async fn write_unchained_generation() -> (Cluster, PathBuf, PathBuf) {
+    let (mut cluster, archive, generation) = start_with_unchained_generation().await;
+    cluster.crash_hosts(&HOSTS).await;
+    let directory = tempfile::tempdir().unwrap();
+    let state = StateMachine::open(&directory.path().join("state"), 1 << 20).unwrap();
+    let snapshot = fs::File::open(generation.join("snapshot")).unwrap();
+    state.import_snapshot(snapshot).unwrap();
+    let applied = AppliedState::decode(state.get_raft_metadata().unwrap().as_deref()).unwrap();
+    let mut log_id = applied.last_applied.unwrap();
+    let unix_ms = coravel_runtime::read_wall_clock_ms();
+    let start = InternalCommand::StartBranch(Branch {
+        id: BranchId(2),
+        started_unix_ms: unix_ms,
+    });
+    let change = InternalCommand::SetCatalogAddresses(cluster.addresses.clone());
+    let commands = std::iter::once(start).chain(std::iter::repeat_n(change, 8));
+    let records = commands.map(|command| {
+        log_id.index += 1;
+        let batch = CommandBatch::encode_commands(&[LogCommand::Internal { command, unix_ms }]);
+        let payload = EntryPayload::Normal(batch);
+        LogRecord {
+            entry: Entry { log_id, payload },
+            previous_hash: None,
+        }
+    });
+    write_log(&generation, Some(2), &Vec::from_iter(records));
     (cluster, archive, generation)
 }
 
@@ -443,9 +485,7 @@ fn remove_salts(generation: &Path) {
 
 #[tokio::test]
 async fn first_block_of_another_log_changes_no_restore() {
-    let (mut cluster, damaged, generation) = start_with_unchained_generation().await;
-    commit_and_archive(&cluster, "after", &[1]).await;
-    cluster.crash_hosts(&HOSTS).await;
+    let (cluster, damaged, generation) = write_unchained_generation().await;
     remove_salts(&generation);
     let intact = cluster.get_path("intact");
     copy_directory(&generation, &intact);
@@ -477,29 +517,27 @@ async fn first_block_of_another_log_changes_no_restore() {
 
 #[tokio::test]
 async fn foreign_block_without_later_entries_changes_no_restore() {
-    check_foreign_block_without_later_entries(start_with_generation().await, |_| 1).await;
-    check_foreign_block_without_later_entries(start_with_unchained_generation().await, |_| 1).await;
+    check_foreign_block_without_later_entries(write_generation().await, |_| 1);
+    check_foreign_block_without_later_entries(write_unchained_generation().await, |_| 1);
 }
 
 #[tokio::test]
 async fn foreign_block_in_a_log_without_salts_changes_no_restore() {
-    check_foreign_block_without_later_entries(start_with_generation().await, |generation| {
+    check_foreign_block_without_later_entries(write_generation().await, |generation| {
         remove_salts(generation);
         1
-    })
-    .await;
+    });
 }
 
 #[tokio::test]
 async fn foreign_block_from_before_a_rollback_changes_no_restore() {
-    check_foreign_block_without_later_entries(start_with_generation().await, read_salt).await;
+    check_foreign_block_without_later_entries(write_generation().await, read_salt);
 }
 
 /// Such a file equals the damaged log of a real rollback.
 #[tokio::test]
 async fn foreign_block_without_a_chain_is_reported_as_another_history() {
-    let (mut cluster, damaged, generation) = start_with_unchained_generation().await;
-    cluster.crash_hosts(&HOSTS).await;
+    let (cluster, damaged, generation) = write_unchained_generation().await;
     let intact = cluster.get_path("intact");
     copy_directory(&generation, &intact);
     let block = build_foreign_log(&intact, Some(read_salt(&generation)), |_| {});
@@ -531,12 +569,10 @@ pub fn read_salt(generation: &Path) -> u64 {
 }
 
 /// `edit_generation` returns the salt of the foreign block.
-async fn check_foreign_block_without_later_entries(
-    (mut cluster, damaged, generation): (Cluster, PathBuf, PathBuf),
+fn check_foreign_block_without_later_entries(
+    (cluster, damaged, generation): (Cluster, PathBuf, PathBuf),
     edit_generation: fn(&Path) -> u64,
 ) {
-    commit_and_archive(&cluster, "after", &[1]).await;
-    cluster.crash_hosts(&HOSTS).await;
     let foreign_salt = edit_generation(&generation);
     let intact = cluster.get_path("intact");
     copy_directory(&generation, &intact);
@@ -557,14 +593,11 @@ async fn check_foreign_block_without_later_entries(
 
 #[tokio::test]
 async fn log_file_beyond_the_end_marker_is_not_replayed() {
-    check_log_file_beyond_the_end_marker(start_with_generation().await).await;
-    check_log_file_beyond_the_end_marker(start_with_unchained_generation().await).await;
+    check_log_file_beyond_the_end_marker(write_generation().await);
+    check_log_file_beyond_the_end_marker(write_unchained_generation().await);
 }
 
-async fn check_log_file_beyond_the_end_marker(
-    (mut cluster, _, generation): (Cluster, PathBuf, PathBuf),
-) {
-    cluster.crash_hosts(&HOSTS).await;
+fn check_log_file_beyond_the_end_marker((cluster, _, generation): (Cluster, PathBuf, PathBuf)) {
     let log = LogFiles::open(&generation.join("log")).unwrap();
     let (first_index, end_index) = (log.get_indexes().start, log.get_indexes().end);
     let copy_generation = |name: &str, indexes: std::ops::Range<u64>| {

@@ -410,15 +410,6 @@ impl Writer {
         loop {
             let result = match self.prepare_mutation(operation.clone()).await {
                 Ok((ticket, mutation)) => ticket.commit_mutation(&mutation).await.map(drop),
-                // The catalog is below feature level 7.
-                Err(CatalogError::Refused(Refusal::InvalidRequest { .. })) => {
-                    let start = self.client.run_query(GetPosition {}).await?.position;
-                    let (id, order) = (self.allocate_request_id(), MutationOrder::Start);
-                    let mutation = Mutation::new(id, start, operation.clone(), order);
-                    self.client
-                        .run_command(Command::Mutate(Box::new(mutation)))
-                        .await
-                }
                 Err(error) => Err(error),
             };
             if result != Err(Refusal::StaleTicket.into()) {

@@ -1,4 +1,4 @@
-//! Upgrades from earlier releases, whose real binaries these tests run.
+//! Upgrades from the previous release, whose real binary these tests run.
 
 use crate::support::*;
 use anyhow::{Context, Result, ensure};
@@ -6,21 +6,15 @@ use coravel_cluster_tests::history::check_history;
 use coravel_cluster_tests::{ReleaseVersion, TestCluster, TestOptions, wait_until};
 use coravel_devcluster::Role;
 use coravel_protocol::catalog::CatalogReply;
-use coravel_protocol::command::{Command, Mutation, MutationOrder, Operation, RequestId};
-use coravel_protocol::history::BranchId;
+use coravel_protocol::command::Command;
 use coravel_protocol::node::NodeReply;
-use coravel_protocol::query::GetPosition;
-use coravel_protocol::ticket::{Ticket, TicketOrder, TicketScope, TicketTime};
-use coravel_rpc::CatalogClient;
-use coravel_runtime::Executors;
 use coravel_types::{FeatureLevel, LeaseId};
-use std::time::Duration;
 
 const FINALIZE: [&str; 2] = ["upgrade", "finalize"];
 
-async fn start_old_cluster(release: ReleaseVersion) -> Result<TestCluster> {
+async fn start_old_cluster() -> Result<TestCluster> {
     let options = TestOptions::default().with_gateways(2);
-    TestCluster::start(&options.with_release(release)).await
+    TestCluster::start(&options.with_release(ReleaseVersion::Previous)).await
 }
 
 /// Checks that `upgrade finalize` fails and names exactly the processes `expected`.
@@ -35,42 +29,15 @@ async fn check_blockers(cluster: &TestCluster, expected: &[impl AsRef<str>]) -> 
     Ok(())
 }
 
-fn connect_as_gateway(cluster: &TestCluster) -> Result<CatalogClient> {
-    let file = coravel_admin::ConfigFile::read(&cluster.get_process("gateway0")?.config_file)?;
-    let (service, _) = file.parse_process::<coravel_s3::GatewayConfig>(Role::Gateway)?;
-    let context = service.create_context(Role::Gateway, Executors::from_current_runtime())?;
-    Ok(CatalogClient::new(
-        context.endpoint,
-        context.catalog_addresses,
-    ))
-}
-
-/// Checks that the leader refuses a ticket request, and a mutation that has a ticket.
-async fn check_level_7_refusals(cluster: &TestCluster) -> Result<()> {
-    let catalog = connect_as_gateway(cluster)?;
-    let operation = Operation::DeleteBucket {
-        bucket: "missing".into(),
-    };
-    let scope = TicketScope::for_operation(&operation);
-    let request_id = RequestId {
+/// Checks that the leader refuses a command of level 10.
+async fn check_level_10_refusal(cluster: &TestCluster) -> Result<()> {
+    let catalog = cluster.connect_as_gateway()?;
+    let command = Command::RenewOpenLease {
         lease: LeaseId([1; _]),
-        sequence: 1,
     };
-    let start = catalog.run_query(GetPosition {}).await?.position;
-    let ticket = Ticket {
-        branch: BranchId(1),
-        time: TicketTime(1),
-    };
-    let order = MutationOrder::Ticket(TicketOrder::new(ticket, Duration::ZERO));
-    let mutation = Mutation::new(request_id, start, operation, order);
-    for result in [
-        catalog.acquire_ticket(scope).await.map(drop),
-        catalog.run_command(Command::Mutate(mutation.into())).await,
-    ] {
-        let error = result.err().context("a request of level 7 succeeded")?;
-        let message = error.to_string();
-        ensure!(message.contains("needs feature level 7"), "{message}");
-    }
+    let error = catalog.run_command(command).await.err();
+    let message = error.context("the command succeeded")?.to_string();
+    ensure!(message.contains("needs feature level 10"), "{message}");
     Ok(())
 }
 
@@ -119,30 +86,21 @@ async fn stop_load_and_check_history(cluster: &TestCluster, load: &Load) -> Resu
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn oldest_release_upgrades_finalizes_and_rebuilds_under_load() -> Result<()> {
-    check_upgrade_and_rebuild(ReleaseVersion::Oldest, 6).await
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn previous_release_upgrades_finalizes_and_rebuilds_under_load() -> Result<()> {
-    check_upgrade_and_rebuild(ReleaseVersion::Previous, 9).await
-}
-
-async fn check_upgrade_and_rebuild(release: ReleaseVersion, old_level: u32) -> Result<()> {
-    let mut cluster = start_old_cluster(release).await?;
+    let mut cluster = start_old_cluster().await?;
     let objects = preload_objects(&cluster, "object", 8).await?;
     let mut load = Load::start(&cluster);
     upgrade_processes(&mut cluster, &mut load).await?;
 
     let summary = cluster.wait_for("a status", |_| true).await?.processes;
     let levels = [summary.feature_level, summary.available_feature_level];
-    assert_eq!(levels, [old_level, 10].map(FeatureLevel));
+    assert_eq!(levels, [9, 10].map(FeatureLevel));
     let text = cluster.run_command(&["status"]).await?;
     assert!(
         text.contains("`coravel upgrade finalize` turns on level 10"),
         "{text}"
     );
-    for expected in [&format!("from {old_level} to 10"), "level 10 is already on"] {
+    for expected in ["from 9 to 10", "level 10 is already on"] {
         let text = cluster.run_command(&FINALIZE).await?;
         assert!(text.contains(expected), "{text}");
     }
@@ -166,14 +124,14 @@ async fn check_upgrade_and_rebuild(release: ReleaseVersion, old_level: u32) -> R
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn unfinalized_cluster_rolls_back_under_load() -> Result<()> {
-    let mut cluster = start_old_cluster(ReleaseVersion::Oldest).await?;
+    let mut cluster = start_old_cluster().await?;
     let mut objects = preload_objects(&cluster, "before-upgrade", 4).await?;
     let mut load = Load::start(&cluster);
     upgrade_processes(&mut cluster, &mut load).await?;
-    // Every process supports level 7, and none may use it. This replica receives the following
-    // entries as release 0.6.0, which would stop at one of level 7.
+    // Every process supports level 10, and none may use it. This replica receives the following
+    // entries as release 0.9.0, which would stop at one of level 10.
     cluster.stop_processes(&["catalog1"])?;
-    check_level_7_refusals(&cluster).await?;
+    check_level_10_refusal(&cluster).await?;
     objects.extend(
         cluster
             .put_objects("after-upgrade", [1000, 300_000])
@@ -182,13 +140,13 @@ async fn unfinalized_cluster_rolls_back_under_load() -> Result<()> {
 
     let first_names = ["op2-node0", "catalog1", "catalog3", "gateway1"];
     cluster
-        .install_release(&first_names, ReleaseVersion::Oldest)
+        .install_release(&first_names, ReleaseVersion::Previous)
         .await?;
     let snapshot_count = cluster
         .read_metric("catalog1", "catalog_snapshots_installed")
         .await?;
     assert_eq!(snapshot_count, 0.0);
-    // An emptied replica of release 0.6.0 refills from the others.
+    // An emptied replica of release 0.9.0 refills from the others.
     cluster.wipe_processes(&["catalog3"])?;
     cluster.start_and_wait(&["catalog3"]).await?;
     check_blockers(&cluster, &first_names).await?;
@@ -197,7 +155,7 @@ async fn unfinalized_cluster_rolls_back_under_load() -> Result<()> {
     let mut other_names = Role::ALL.map(|role| cluster.list_names(role)).concat();
     other_names.retain(|name| !first_names.contains(&name.as_str()));
     cluster
-        .install_release(&other_names, ReleaseVersion::Oldest)
+        .install_release(&other_names, ReleaseVersion::Previous)
         .await?;
     stop_load_and_check_history(&cluster, &load).await?;
     finish_with_objects(cluster, &objects).await
@@ -205,7 +163,7 @@ async fn unfinalized_cluster_rolls_back_under_load() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn process_that_is_down_blocks_finalize_until_it_is_upgraded_or_revoked() -> Result<()> {
-    let mut cluster = start_old_cluster(ReleaseVersion::Oldest).await?;
+    let mut cluster = start_old_cluster().await?;
     let names = Role::ALL.map(|role| cluster.list_names(role)).concat();
     let old_names = ["catalog4", "op5-node0", "gateway1"];
     cluster.kill_processes(&old_names)?;
@@ -233,7 +191,7 @@ async fn process_that_is_down_blocks_finalize_until_it_is_upgraded_or_revoked() 
         cluster
             .run_command(&FINALIZE)
             .await?
-            .contains("from 6 to 10")
+            .contains("from 9 to 10")
     );
     cluster.finish()
 }
@@ -252,7 +210,7 @@ async fn process_that_is_too_old_for_the_cluster_exits_and_says_why() -> Result<
     cluster.stop_processes(&names)?;
     cluster.wipe_processes(&["op1-node0"])?;
     let projection_count = count_projections(&cluster, &["op2-node0"])?;
-    cluster.set_binary(&names, &ReleaseVersion::Oldest.find_binary()?)?;
+    cluster.set_binary(&names, &ReleaseVersion::Previous.find_binary()?)?;
     cluster.start_processes(&names)?;
     wait_until("the exits", async || Ok(!cluster.is_any_running(&names)?)).await?;
     for name in names {
@@ -263,7 +221,7 @@ async fn process_that_is_too_old_for_the_cluster_exits_and_says_why() -> Result<
             .lines()
             .rfind(|line| !is_event(line))
             .unwrap_or_default();
-        let expected = ["feature level 10 is required", "1 to 6"];
+        let expected = ["feature level 10 is required", " to 9: install"];
         ensure!(
             expected.iter().all(|text| last_line.contains(text)),
             "{name}: {last_line}"
@@ -281,7 +239,7 @@ async fn process_that_is_too_old_for_the_cluster_exits_and_says_why() -> Result<
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn request_of_a_later_release_gets_an_error_reply() -> Result<()> {
     let cluster = TestCluster::start(&TestOptions::default()).await?;
-    let endpoint = connect_as_gateway(&cluster)?.get_endpoint().clone();
+    let endpoint = cluster.connect_as_gateway()?.get_endpoint().clone();
     for name in ["catalog0", "op0-node0"] {
         let process = cluster.get_process(name)?;
         let address = process.listen_address.to_string();
@@ -297,7 +255,7 @@ async fn request_of_a_later_release_gets_an_error_reply() -> Result<()> {
                 .map_err(|error| error.to_string()),
         };
         let message = message.unwrap_err();
-        let expected = ["feature levels 6 to 10", "does not know the request", "999"];
+        let expected = ["feature levels 9 to 10", "does not know the request", "999"];
         assert!(
             expected.iter().all(|text| message.contains(text)),
             "{message}"

@@ -95,7 +95,7 @@ async fn start_fixture_cluster(fixture: &Path, index: &FixtureIndex) -> Result<T
     *cluster = DevCluster::open(&directory)?;
     cluster.start_processes(&names)?;
     let text = run_words(&cluster, "upgrade finalize").await?;
-    ensure!(text.contains("from 1 to 6"), "{text}");
+    ensure!(text.contains("from 1 to 9"), "{text}");
     // A ready node has registered its new address.
     cluster.start_and_wait(&names).await?;
     cluster.start_and_wait(&["gateway0"]).await?;

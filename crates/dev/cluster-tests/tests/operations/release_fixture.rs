@@ -11,6 +11,7 @@ use coravel_cluster_tests::{
 };
 use coravel_devcluster::{ClusterOptions, DevCluster, Role};
 use coravel_protocol::command::CatalogPosition;
+use coravel_protocol::query::GetProcess;
 use coravel_protocol::status::ClusterStatus;
 use coravel_protocol::versions::BucketChange;
 use coravel_s3_client::{S3Client, S3Config};
@@ -148,8 +149,8 @@ async fn extract_cluster(
     Ok((cluster, index))
 }
 
-/// Starts every process, and takes the administrator's step: a raise below level 6, and from level
-/// 7 a start without a fence, because the nodes' directories are copies.
+/// Starts every process, and takes the administrator's steps: a raise below the served levels, and
+/// from level 7 a start without a fence, because the nodes' directories are copies.
 async fn start_and_raise_level(cluster: &mut TestCluster, level: FeatureLevel) -> Result<()> {
     let names = list_process_names(cluster);
     cluster.start_processes(&names)?;
@@ -158,7 +159,7 @@ async fn start_and_raise_level(cluster: &mut TestCluster, level: FeatureLevel) -
             wait_for_raise_advice(cluster, name, level).await?;
         }
         let text = run_words(cluster, FINALIZE).await?;
-        ensure!(text.contains(&format!("from {level} to 6")), "{text}");
+        ensure!(text.contains(&format!("from {level} to 9")), "{text}");
     }
     if level >= FeatureLevel::TICKETS_AND_LEASES {
         accept_copied_nodes(cluster).await?;
@@ -207,6 +208,12 @@ async fn wait_for_raise_advice(
         Ok(())
     })
     .await
+}
+
+async fn raise_restored_level(cluster: &TestCluster, level: FeatureLevel) -> Result<()> {
+    wait_for_raise_advice(cluster, "catalog0", level).await?;
+    let raising = retry_until_ok("the raise", async || run_words(cluster, FINALIZE).await);
+    raising.await.map(drop)
 }
 
 /// Returns those of `candidates` that exist.
@@ -427,9 +434,9 @@ define_fixture_tests! {
     release_0_9: "0.9.0.tar.xz", 9;
 }
 
-/// Level 8 has versioning, but its catalog does not check a bucket's configuration at the deletion.
+/// Level 9 has versioning, but its catalog does not check a bucket's configuration at the deletion.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn write_key_deletes_a_bucket_at_level_8_unless_versioning_is_enabled() -> Result<()> {
+async fn write_key_deletes_a_bucket_at_level_9_unless_versioning_is_enabled() -> Result<()> {
     let (mut cluster, _) = extract_cluster(release_0_8::FIXTURE, ReleaseVersion::Current).await?;
     start_and_raise_level(&mut cluster, release_0_8::FIXTURE.level).await?;
     // Release 0.6.0 created the access key, so it has no configure right. Neither bucket is empty.
@@ -476,10 +483,7 @@ async fn check_restore_after_finalization(fixture: Fixture) -> Result<()> {
     cluster.kill_processes(&replicas)?;
     restore_catalog(&cluster, "backup").await?;
     cluster.start_processes(&replicas)?;
-    if fixture.level < FeatureRange::SERVED.min {
-        wait_for_raise_advice(&cluster, "catalog0", fixture.level).await?;
-        retry_until_ok("the raise", async || run_words(&cluster, FINALIZE).await).await?;
-    }
+    raise_restored_level(&cluster, fixture.level).await?;
     retry_until_ok("the advice to accept the loss", async || {
         let text = run_words(&cluster, "status").await?;
         ensure!(text.contains("--through"), "{text}");
@@ -490,8 +494,7 @@ async fn check_restore_after_finalization(fixture: Fixture) -> Result<()> {
     let status = cluster
         .wait_for("writable", |status| status.writable)
         .await?;
-    assert!(status.processes.feature_level >= FeatureLevel::TICKETS_AND_LEASES);
-    // A head proves only the level that introduced heads. The nodes' reports restore the rest.
+    assert!(status.processes.feature_level >= FeatureRange::SERVED.min);
     let has_latest_level =
         |status: &ClusterStatus| status.processes.feature_level == FeatureRange::SERVED.max;
     cluster
@@ -510,6 +513,11 @@ async fn backup_of_level_5_is_restored_after_the_finalization() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn backup_of_level_6_is_restored_after_the_finalization() -> Result<()> {
     check_restore_after_finalization(release_0_6::FIXTURE).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_of_level_8_is_restored_after_the_finalization() -> Result<()> {
+    check_restore_after_finalization(release_0_8::FIXTURE).await
 }
 
 /// Fails unless the gateway answers a lookup of `key` with 503, or not within `REFUSAL_TIMEOUT`.
@@ -541,7 +549,8 @@ async fn backup_without_an_epoch_answers_no_gateway_before_the_nodes_report() ->
     cluster.kill_processes(&replicas)?;
     cluster.pause_processes(&nodes)?;
     restore_catalog(&cluster, "backup").await?;
-    cluster.start_and_wait(&replicas).await?;
+    cluster.start_processes(&replicas)?;
+    raise_restored_level(&cluster, release_0_6::FIXTURE.level).await?;
     let status = retry_until_ok("a leader", async || Ok(catalog.get_lease_status().await?)).await?;
     check_lookup_is_refused(&cluster, "later").await?;
     let problem = status.problem.context("the status has no problem")?;
@@ -567,45 +576,49 @@ async fn backup_without_an_epoch_answers_no_gateway_before_the_nodes_report() ->
     cluster.finish()
 }
 
+/// Runs `arguments` with release 0.9.0, in the cluster's directory.
+async fn run_previous_release(cluster: &TestCluster, arguments: &str) -> Result<()> {
+    let status = Command::new(ReleaseVersion::Previous.find_binary()?)
+        .current_dir(cluster.get_directory())
+        .args(arguments.split(' '))
+        .stdout(Stdio::null())
+        .status()
+        .await?;
+    ensure!(status.success(), "release 0.9.0: {arguments}: {status}");
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn restored_catalog_of_level_6_serves_with_nodes_of_release_0_6() -> Result<()> {
+async fn restored_backup_of_level_6_fences_nodes_of_the_previous_release() -> Result<()> {
     let fixture = release_0_6::FIXTURE;
     let (mut cluster, index) = extract_cluster(fixture, ReleaseVersion::Current).await?;
     let nodes = cluster.list_names(Role::Node);
-    cluster.set_binary(&nodes, &ReleaseVersion::Oldest.find_binary()?)?;
+    cluster.set_binary(&nodes, &ReleaseVersion::Previous.find_binary()?)?;
     restore_catalog(&cluster, "backup").await?;
     start_and_raise_level(&mut cluster, fixture.level).await?;
     check_digests(&cluster.s3[0], &index.before_backup).await?;
-
-    // The gateways' upload leases record that the nodes have reported.
-    let replicas = cluster.list_names(Role::Catalog);
-    cluster.kill_processes(&[&replicas[..], &nodes[..]].concat())?;
-    cluster.start_and_wait(&replicas).await?;
     let catalog = cluster.get_administrator().get_catalog().clone();
-    retry_until_ok("a status without a problem", async || {
-        let problem = catalog.get_lease_status().await?.problem;
-        ensure!(problem.is_none(), "{problem:?}");
-        Ok(())
+    retry_until_ok("a settled head", async || {
+        let status = catalog.get_lease_status().await?;
+        status.settled.context("no head is settled")
     })
     .await?;
     cluster.finish()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn catalog_that_release_0_6_has_restored_serves_throughout_its_upgrade() -> Result<()> {
+async fn catalog_that_the_previous_release_has_restored_serves_throughout_its_upgrade() -> Result<()>
+{
     let (mut cluster, index) =
-        extract_cluster(release_0_6::FIXTURE, ReleaseVersion::Oldest).await?;
+        extract_cluster(release_0_6::FIXTURE, ReleaseVersion::Previous).await?;
     let replicas = cluster.list_names(Role::Catalog);
     cluster.wipe_processes(&replicas)?;
-    let status = Command::new(ReleaseVersion::Oldest.find_binary()?)
-        .current_dir(cluster.get_directory())
-        .args(["catalog", "restore", "--from", "backup"])
-        .args(["--config", "catalog0/config.toml"])
-        .stdout(Stdio::null())
-        .status()
-        .await?;
-    ensure!(status.success(), "release 0.6.0 did not restore: {status}");
-    start_and_raise_level(&mut cluster, release_0_6::FIXTURE.level).await?;
+    let restore = "catalog restore --from backup --config catalog0/config.toml";
+    run_previous_release(&cluster, restore).await?;
+    let names = list_process_names(&cluster);
+    cluster.start_and_wait(&names).await?;
+    cluster.wait_for_catalog_voters().await?;
+    run_previous_release(&cluster, "upgrade finalize --config admin.toml").await?;
     for name in &replicas {
         cluster
             .install_release(&[name], ReleaseVersion::Current)
@@ -624,6 +637,7 @@ async fn unfenced_restore_of_level_6_serves_without_a_fence_quorum() -> Result<(
     let mut names = list_process_names(&cluster);
     names.retain(|name| !absent_nodes.contains(&name.as_str()));
     cluster.start_processes(&names)?;
+    raise_restored_level(&cluster, release_0_6::FIXTURE.level).await?;
     let catalog = cluster.get_administrator().get_catalog().clone();
     let status = retry_until_ok("a leader", async || Ok(catalog.get_lease_status().await?)).await?;
     let problem = status.problem.context("the status has no problem")?;
@@ -642,21 +656,37 @@ async fn unfenced_restore_of_level_6_serves_without_a_fence_quorum() -> Result<(
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn running_process_of_an_older_release_blocks_the_raise() -> Result<()> {
-    let fixture = release_0_6_unfinalized::FIXTURE;
+    let fixture = release_0_6::FIXTURE;
     let (mut cluster, index) = extract_cluster(fixture, ReleaseVersion::Current).await?;
-    let old_name = "op2-node0";
-    cluster.set_binary(&[old_name], &ReleaseVersion::Oldest.find_binary()?)?;
+    // This release supports the lowest served level, and blocks nothing.
+    cluster.set_binary(&["op2-node0"], &ReleaseVersion::Previous.find_binary()?)?;
     let names = list_process_names(&cluster);
     cluster.start_processes(&names)?;
-    wait_for_raise_advice(&cluster, old_name, fixture.level).await?;
-    let error = run_words(&cluster, FINALIZE).await.unwrap_err().to_string();
-    for process in &cluster.get_description().processes {
-        let advice = format!("stop or upgrade them: {}", process.identity);
-        assert_eq!(error.contains(&advice), process.name == old_name, "{error}");
+    wait_for_raise_advice(&cluster, "op2-node0", fixture.level).await?;
+    let (min, max) = (FeatureLevel(6), FeatureLevel(8));
+    let old_gateway = cluster.connect_as_gateway()?;
+    // The queries of releases 0.6.0 and 0.8.0.
+    for feature_levels in [None, Some(FeatureRange { min, max })] {
+        let send_queries = async {
+            loop {
+                drop(old_gateway.run_query(GetProcess { feature_levels }).await);
+            }
+        };
+        let error = tokio::select! {
+            biased;
+            () = send_queries => unreachable!("the loop does not end"),
+            result = run_words(&cluster, FINALIZE) => result.unwrap_err().to_string(),
+        };
+        for process in &cluster.get_description().processes {
+            let advice = format!("stop or upgrade them: {}", process.identity);
+            assert_eq!(
+                error.contains(&advice),
+                process.name == "gateway0",
+                "{error}"
+            );
+        }
     }
 
-    cluster.stop_processes(&[old_name])?;
-    cluster.set_binary(&[old_name], &ReleaseVersion::Current.find_binary()?)?;
     start_and_raise_level(&mut cluster, fixture.level).await?;
     check_digests(&cluster.s3[0], &index.after_backup).await?;
     cluster.finish()
@@ -664,10 +694,18 @@ async fn running_process_of_an_older_release_blocks_the_raise() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rolling_upgrade_waits_for_the_finalization_of_the_previous_release() -> Result<()> {
-    let fixture = release_0_6_unfinalized::FIXTURE;
-    let (mut cluster, index) = extract_cluster(fixture, ReleaseVersion::Oldest).await?;
+    let (mut cluster, index) =
+        extract_cluster(release_0_8::FIXTURE, ReleaseVersion::Previous).await?;
     let all_names = list_process_names(&cluster);
-    cluster.start_and_wait(&all_names).await?;
+    cluster.start_processes(&all_names)?;
+    accept_copied_nodes(&cluster).await?;
+    cluster.wait_until_ready(&all_names).await?;
+    let error = run_words(&cluster, FINALIZE).await.unwrap_err().to_string();
+    ensure!(
+        error.contains("from 8 to 9") && error.contains("run release 0.9.0"),
+        "{error}"
+    );
+
     let names = ["catalog1", "op2-node0", "gateway0"];
     cluster.stop_processes(&names)?;
     cluster.set_binary(&names, &ReleaseVersion::Current.find_binary()?)?;
@@ -675,7 +713,7 @@ async fn rolling_upgrade_waits_for_the_finalization_of_the_previous_release() ->
     wait_until("the exits", async || Ok(!cluster.is_any_running(&names)?)).await?;
     for name in names {
         let log = cluster.read_log(name)?;
-        let expected = ["serves feature level 5", "`coravel upgrade finalize`"];
+        let expected = ["serves feature level 8", "`coravel upgrade finalize`"];
         ensure!(
             expected.iter().all(|part| log.contains(part)),
             "{name}: {log}"
@@ -683,18 +721,9 @@ async fn rolling_upgrade_waits_for_the_finalization_of_the_previous_release() ->
     }
 
     cluster
-        .install_release(&names, ReleaseVersion::Oldest)
+        .install_release(&names, ReleaseVersion::Previous)
         .await?;
-    let status = Command::new(ReleaseVersion::Oldest.find_binary()?)
-        .args(["upgrade", "finalize", "--config"])
-        .arg(&cluster.get_description().admin_config)
-        .stdout(Stdio::null())
-        .status()
-        .await?;
-    ensure!(
-        status.success(),
-        "the previous release did not finalize: {status}"
-    );
+    run_previous_release(&cluster, "upgrade finalize --config admin.toml").await?;
     cluster
         .install_release(&names, ReleaseVersion::Current)
         .await?;

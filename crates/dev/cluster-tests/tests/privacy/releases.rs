@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn previous_release_works_at_each_position_of_a_chain() -> Result<()> {
-    let options = TestOptions::default().with_release(ReleaseVersion::Oldest);
+    let options = TestOptions::default().with_release(ReleaseVersion::Previous);
     let mut fixture = RelayedCluster::start_with_options(&options).await?;
     let objects = fixture
         .cluster

@@ -5,6 +5,7 @@ use coravel_disk::SimulatedDisk;
 use coravel_node::{NodeConfig, NodeRunError, run_node};
 use coravel_pki::TestCluster;
 use coravel_protocol::node::{NodeReply, NodeRequest, ScrubSummary, StoredProjections};
+use coravel_protocol::query::Verdict;
 use coravel_protocol::status::NodeReport;
 use coravel_runtime::Executors;
 use coravel_service::ServiceContext;
@@ -22,7 +23,6 @@ use tokio::time::{Instant, sleep};
 
 pub const SLOT: Slot = Slot::ALL[1];
 pub const GROUP: GroupId = GroupId(0);
-const WITNESS_INDEX: u32 = 99;
 pub const HOSPITAL: HospitalId = HospitalId(3);
 pub const GATEWAY: Identity = Identity::Gateway(GatewayId {
     hospital: HOSPITAL,
@@ -110,42 +110,7 @@ pub struct Cluster {
 
 impl Cluster {
     /// Node 0 of each operator owns the only group.
-    /// A node deletes only once three other operators deny a restore, so mocks of their nodes do.
     pub fn start() -> Self {
-        let cluster = Self::start_without_witnesses();
-        for operator in 2..5 {
-            cluster.start_witness(get_node_id(operator, WITNESS_INDEX));
-        }
-        cluster
-    }
-
-    fn start_witness(&self, id: NodeId) {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let endpoint = self.create_endpoint(Identity::Node(id));
-        let record = NodeRecord {
-            registration: NodeRegistration {
-                address: listener.local_addr().unwrap().to_string(),
-                host: id.to_string(),
-                capacity_bytes: 0,
-                disk_incarnation: DiskIncarnation(1),
-                certificate_chain: endpoint.get_credentials().get_chain(),
-                unassigned_groups: Default::default(),
-                mount_point: None,
-            },
-            state: NodeState::In,
-            approved_bytes: None,
-        };
-        self.catalog
-            .update_state(|state| state.map.nodes.insert(id, record.into()));
-        let handle_stream = async |mut stream: Stream| {
-            if let Ok(NodeRequest::IsSuperseded(_)) = stream.receive_message().await {
-                drop(stream.send_message(&NodeReply::Ok(false)).await);
-            }
-        };
-        tokio::spawn(async move { endpoint.serve_streams(listener, handle_stream).await });
-    }
-
-    pub fn start_without_witnesses() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let cluster = Self {
             catalog: MockCatalog::default(),
@@ -155,7 +120,7 @@ impl Cluster {
         };
         cluster.catalog.update_state(|state| {
             state.map.version.incarnation = CatalogIncarnation(1);
-            state.map.membership.feature_level = FeatureLevel::STRICT_RESTORE;
+            state.map.membership.feature_level = FeatureRange::SERVED.min;
             let epoch = state.advance_map_version();
             let owners = Slot::ALL.map(|slot| get_node_id(slot.to_index() as u32, 0));
             state
@@ -200,15 +165,7 @@ impl Cluster {
         index: u32,
         configure: impl FnOnce(&mut NodeConfig),
     ) -> Node<'_> {
-        self.start_node_with_id(get_node_id(1, index), configure)
-            .await
-    }
-
-    pub async fn start_node_with_id(
-        &self,
-        id: NodeId,
-        configure: impl FnOnce(&mut NodeConfig),
-    ) -> Node<'_> {
+        let id = get_node_id(1, index);
         let data_dir = self.directory.path().join(id.to_string());
         let socket = TcpSocket::new_v4().unwrap();
         socket.set_reuseaddr(true).unwrap();
@@ -377,6 +334,21 @@ impl Node<'_> {
                 .groups
                 .first()
                 .is_some_and(|group| group.complete_through >= index)
+        })
+        .await;
+    }
+
+    /// Makes the catalog lose the commit of `projection`, its last one, and declare it dead. The
+    /// node then deletes nothing.
+    pub async fn roll_back_catalog(&self, projection: &Projection) {
+        self.wait_until_complete().await;
+        self.cluster.catalog.update_state(|state| {
+            state.log.pop();
+            state.verdicts.insert(projection.get_id(), Verdict::Dead);
+        });
+        wait_until("the node detects the rollback", || {
+            self.get_metrics_text()
+                .contains("node_catalog_rolled_back 1\n")
         })
         .await;
     }

@@ -295,7 +295,7 @@ async fn group_that_cannot_be_listed_does_not_stop_the_sweep() {
 }
 
 #[tokio::test]
-async fn restored_catalog_releases_nothing() {
+async fn restored_catalog_releases_nothing_that_its_owner_has_not_confirmed() {
     let cluster = Cluster::start();
     let node = cluster.start_node(0, |_| {}).await;
     let projection = node.store_segment(1).await;
@@ -344,16 +344,7 @@ async fn catalog_that_lost_commits_deletes_nothing_in_that_incarnation() {
     let cluster = Cluster::start();
     let mut node = cluster.start_node(0, |_| {}).await;
     let projection = node.store_segment(1).await;
-    node.wait_until_complete().await;
-    cluster.catalog.update_state(|state| {
-        state.log.pop();
-        state.verdicts.insert(projection.get_id(), Verdict::Dead);
-    });
-    wait_until("the node detects the rollback", || {
-        node.get_metrics_text()
-            .contains("node_catalog_rolled_back 1\n")
-    })
-    .await;
+    node.roll_back_catalog(&projection).await;
     node.stop_process().await;
     std::fs::write(node.config.data_dir.join("checkpoint"), "corrupt").unwrap();
     node.start_process();
@@ -365,91 +356,4 @@ async fn catalog_that_lost_commits_deletes_nothing_in_that_incarnation() {
         .catalog
         .update_state(|state| state.map.version.incarnation = CatalogIncarnation(2));
     assert_eq!(node.run_scrub().await.deleted_count, 1);
-}
-
-#[tokio::test]
-async fn rollback_is_detected_after_new_commits_have_reused_its_indexes() {
-    let cluster = Cluster::start();
-    cluster.catalog.update_state(|state| {
-        state.start_term();
-    });
-    let mut node = cluster.start_node(0, |_| {}).await;
-    let projection = node.store_segment(1).await;
-    node.wait_until_complete().await;
-    let count_requests = || cluster.catalog.get_state().history_request_count;
-    let expected_count = count_requests() + 2;
-    wait_until("the node has seen the commit", || {
-        count_requests() >= expected_count
-    })
-    .await;
-    node.stop_process().await;
-    cluster.catalog.update_state(|state| {
-        state.log.pop();
-        state.start_term();
-        state.advance_map_version();
-        state.verdicts.insert(projection.get_id(), Verdict::Dead);
-    });
-    node.start_process();
-    node.wait_until_complete().await;
-    assert_eq!(node.run_scrub().await.deleted_count, 0);
-    node.assert_stored(&projection).await;
-}
-
-#[tokio::test]
-async fn dead_projection_stays_until_three_other_operators_confirm_the_incarnation() {
-    check_deferred_deletion(false).await;
-}
-
-#[tokio::test]
-async fn deferred_deletion_survives_a_restart() {
-    check_deferred_deletion(true).await;
-}
-
-#[tokio::test]
-async fn dead_projection_stays_while_one_operator_reports_a_restore() {
-    let cluster = Cluster::start_without_witnesses();
-    let node = cluster.start_node(0, |_| {}).await;
-    let projection = node.store_segment(1).await;
-    let mut peers = Vec::new();
-    for operator in [0, 2, 3, 4] {
-        peers.push(
-            cluster
-                .start_node_with_id(get_node_id(operator, 0), |_| {})
-                .await,
-        );
-    }
-    peers[0].add_superseded_incarnation(CatalogIncarnation(1));
-    cluster.catalog.update_state(|state| {
-        state.verdicts.insert(projection.get_id(), Verdict::Dead);
-    });
-    assert_eq!(node.run_scrub().await.deleted_count, 0);
-    node.assert_stored(&projection).await;
-    let has_problem = || node.list_problems().concat().contains("according to node");
-    wait_until("the problem", has_problem).await;
-}
-
-async fn check_deferred_deletion(is_restarted: bool) {
-    let cluster = Cluster::start_without_witnesses();
-    let mut node = cluster.start_node(0, |_| {}).await;
-    let projection = node.store_segment(1).await;
-    let start_peer = |operator| cluster.start_node_with_id(get_node_id(operator, 0), |_| {});
-    let _peers = [start_peer(2).await, start_peer(3).await];
-    cluster.catalog.update_state(|state| {
-        state.verdicts.insert(projection.get_id(), Verdict::Dead);
-    });
-    assert_eq!(node.run_scrub().await.deleted_count, 0);
-    node.assert_stored(&projection).await;
-    if is_restarted {
-        // The checkpoint's `last_sweep_end` records the deferral.
-        let marker = minicbor::to_vec(std::time::UNIX_EPOCH).unwrap();
-        wait_until("the checkpoint of the deferral", || {
-            std::fs::read(node.config.data_dir.join("checkpoint"))
-                .is_ok_and(|bytes| bytes.windows(marker.len()).any(|window| window == marker))
-        })
-        .await;
-        node.stop_process().await;
-        node.start_process();
-    }
-    let _peer = start_peer(4).await;
-    wait_until("the erasure", || !node.find_stored(&projection).exists()).await;
 }

@@ -47,15 +47,12 @@ async fn request_erases_only_what_the_catalog_declares_dead() {
 }
 
 #[tokio::test]
-async fn erasure_is_not_confirmed_behind_the_fence() {
-    let cluster = Cluster::start_without_witnesses();
+async fn erasure_is_not_confirmed_after_a_rollback() {
+    let cluster = Cluster::start();
     let node = cluster.start_node(0, |_| {}).await;
     let projection = node.store_segment(1).await;
     let segment = projection.get_id();
-    cluster.catalog.update_state(|state| {
-        state.supersede_segment(segment);
-        state.verdicts.insert(segment, Verdict::Dead);
-    });
+    node.roll_back_catalog(&projection).await;
     let request = NodeRequest::EraseProjections {
         segments: vec![segment],
     };

@@ -6,19 +6,11 @@ use coravel_protocol::history::BranchPosition;
 use coravel_protocol::node::NodeFailure;
 use coravel_protocol::query::{IndexEntry, Verdict};
 use coravel_transport::Stream;
-use coravel_types::{CatalogIncarnation, CertificateChain, CommitIndex, FeatureLevel};
+use coravel_types::{CatalogIncarnation, CertificateChain, CommitIndex};
 use std::convert::Infallible;
 use std::time::Duration;
 
 const PLACEMENT: &[u8] = b"placement";
-
-fn start_cluster() -> Cluster {
-    let cluster = Cluster::start();
-    cluster.catalog.update_state(|state| {
-        state.map.membership.feature_level = FeatureLevel::TICKETS_AND_LEASES;
-    });
-    cluster
-}
 
 fn set_unsettled(cluster: &Cluster, is_unsettled: bool) {
     cluster
@@ -117,7 +109,7 @@ impl Leader {
 
 #[tokio::test]
 async fn promise_head_and_placement_survive_a_restart_and_need_no_map() {
-    let cluster = start_cluster();
+    let cluster = Cluster::start();
     let mut node = cluster.start_node(0, |_| {}).await;
     let mut leader = Leader::accept_stream(&cluster, &node).await;
     let (head, promise) = (
@@ -153,7 +145,7 @@ async fn promise_head_and_placement_survive_a_restart_and_need_no_map() {
 
 #[tokio::test]
 async fn only_an_acknowledged_head_resets_the_idle_time() {
-    let cluster = start_cluster();
+    let cluster = Cluster::start();
     let node = cluster.start_node(0, |_| {}).await;
     let mut leader = Leader::accept_stream(&cluster, &node).await;
     let [lower, head] = [4, 5].map(|index| build_head(1, CommitIndex(index)));
@@ -168,7 +160,7 @@ async fn only_an_acknowledged_head_resets_the_idle_time() {
 
 #[tokio::test]
 async fn head_that_the_disk_refuses_is_not_acknowledged() {
-    let cluster = start_cluster();
+    let cluster = Cluster::start();
     let node = cluster.start_node(0, |_| {}).await;
     let mut leader = Leader::accept_stream(&cluster, &node).await;
     let paths = ["head.0", "head.1"].map(|name| node.config.data_dir.join(name));
@@ -192,7 +184,7 @@ async fn head_that_the_disk_refuses_is_not_acknowledged() {
 
 #[tokio::test]
 async fn node_leaves_a_leader_without_a_lease() {
-    let cluster = start_cluster();
+    let cluster = Cluster::start();
     let node = cluster.start_node(0, |_| {}).await;
     let mut leader = Leader::accept_stream(&cluster, &node).await;
     leader.has_lease = false;
@@ -209,7 +201,7 @@ async fn node_leaves_a_leader_without_a_lease() {
 
 #[tokio::test]
 async fn new_epoch_lists_the_indexes_of_unsettled_commits_again() {
-    let cluster = start_cluster();
+    let cluster = Cluster::start();
     let node = cluster.start_node(0, |_| {}).await;
     let mut leader = Leader::accept_stream(&cluster, &node).await;
     node.store_segment(1).await;
@@ -240,7 +232,7 @@ async fn new_epoch_lists_the_indexes_of_unsettled_commits_again() {
 
 #[tokio::test]
 async fn dead_projection_stays_until_its_verdict_is_settled() {
-    let cluster = start_cluster();
+    let cluster = Cluster::start();
     let node = cluster.start_node(0, |_| {}).await;
     let projection = node.store_segment(1).await;
     let segment = projection.get_id();
@@ -256,12 +248,11 @@ async fn dead_projection_stays_until_its_verdict_is_settled() {
     node.assert_stored(&projection).await;
     set_unsettled(&cluster, false);
     wait_until("the erasure", || !node.find_stored(&projection).exists()).await;
-    assert_eq!(cluster.catalog.get_state().history_request_count, 0);
 }
 
 #[tokio::test]
 async fn new_owner_stores_nothing_until_its_assignment_is_settled() {
-    let cluster = start_cluster();
+    let cluster = Cluster::start();
     let previous = cluster.start_node(0, |_| {}).await;
     let copied = previous.store_segment(1).await;
     let mut owner = cluster.start_node(1, |_| {}).await;
@@ -287,7 +278,7 @@ async fn new_owner_stores_nothing_until_its_assignment_is_settled() {
 
 #[tokio::test]
 async fn released_group_stays_until_the_release_is_settled() {
-    let cluster = start_cluster();
+    let cluster = Cluster::start();
     let previous = cluster.start_node(0, |_| {}).await;
     let projection = previous.store_segment(1).await;
     let owner = cluster.start_node(1, |_| {}).await;

@@ -111,15 +111,12 @@ async fn unloadable_group_neither_blocks_the_checks_of_moving_groups_nor_stays_l
     });
     previous.start_process();
     let is_complete = |report: &NodeReport, group| {
-        let mut checks = report.moving_groups.iter();
-        checks.any(|check| check.group == group && check.complete_through >= check.epoch)
+        report.gaps.iter().flatten().any(|gaps| {
+            gaps.group == group && gaps.listed_through >= gaps.epoch && gaps.missing_count == 0
+        })
     };
-    let has_loss = |report: &NodeReport| {
-        report
-            .moving_groups
-            .iter()
-            .any(|check| check.lost_range.is_some())
-    };
+    let has_loss =
+        |report: &NodeReport| (report.gaps.iter().flatten()).any(|gaps| gaps.last_lost_at.0 > 0);
     let is_checked = |report: &NodeReport| is_complete(report, other_group) && has_loss(report);
     previous.wait_for_report("both checks", is_checked).await;
 
@@ -142,7 +139,7 @@ async fn store_on_simulated_disk(cluster: &Cluster) -> (Node<'_>, SimulatedDisk,
 }
 
 async fn wait_until_unrecoverable(node: &Node<'_>) {
-    let is_reported = |report: &NodeReport| !report.unrecoverable_segments.is_empty();
+    let is_reported = |report: &NodeReport| report.repair.unrecoverable_count > 0;
     node.wait_for_report("the failed repair", is_reported).await;
 }
 
@@ -178,7 +175,6 @@ async fn readable_copy_on_a_full_copy_on_write_disk_is_not_unrecoverable() {
     node.assert_stored(&projection).await;
     let is_undurable = |report: &NodeReport| {
         assert_eq!(report.repair.unrecoverable_count, 0);
-        assert_eq!(report.unrecoverable_segments, []);
         let state = cluster.catalog.get_state();
         let ranges = state.gap_ranges.get(&(node.id, GROUP));
         ranges.is_some_and(|ranges| {

@@ -4,7 +4,6 @@ use coravel_protocol::catalog::*;
 use coravel_protocol::command::{CatalogPosition, Command};
 use coravel_protocol::erasure::{RemovalCoverage, SweepCause};
 use coravel_protocol::gaps::{GapRange, MAX_RANGE_COUNT, apply_edits};
-use coravel_protocol::history::{CommitHistory, TermStarts};
 use coravel_protocol::query::*;
 use coravel_protocol::status::NodeReport;
 use coravel_transport::{Stream, TransportError};
@@ -19,8 +18,6 @@ pub struct CatalogState {
     pub map: ClusterMap,
     /// Entry `i` has commit index `i + 1`.
     pub log: Vec<Option<IndexEntry>>,
-    pub term: u64,
-    pub term_starts: TermStarts,
     /// A segment without an entry is `Retained`.
     pub verdicts: BTreeMap<SegmentId, Verdict>,
     pub sweep_cause: Option<SweepCause>,
@@ -38,7 +35,6 @@ pub struct CatalogState {
     pub reports: BTreeMap<NodeId, NodeReport>,
     pub gap_ranges: BTreeMap<(NodeId, GroupId), Vec<GapRange>>,
     start_counts: BTreeMap<NodeId, usize>,
-    pub history_request_count: usize,
     pub registration_count: usize,
     pub listed_entry_count: usize,
     /// Settled queries wait while this is set.
@@ -76,12 +72,6 @@ impl CatalogState {
         self.log.push(None);
         self.map.version.index = self.get_index();
         self.get_index()
-    }
-
-    pub fn start_term(&mut self) {
-        self.log.push(None);
-        self.term += 1;
-        self.term_starts.add_term(self.term, self.log.len() as u64);
     }
 
     pub fn commit_segment(&mut self, descriptor: SegmentDescriptor) {
@@ -244,19 +234,6 @@ impl MockCatalog {
                 stream
                     .send_message(&CatalogReply::<CommandOutcome>::Ok(Ok(())))
                     .await
-            }
-            CatalogRequest::GetCommitHistory(_) => {
-                let history = self.update_state(|state| {
-                    state.history_request_count += 1;
-                    CommitHistory {
-                        incarnation: state.map.version.incarnation,
-                        last_term: state.term,
-                        last_index: state.get_index().0,
-                        term_starts: state.term_starts.clone(),
-                        restored_unix_ms: None,
-                    }
-                });
-                stream.send_message(&CatalogReply::Ok(history)).await
             }
             CatalogRequest::ReportNode => {
                 let start_count = self.get_state().start_counts[&node];

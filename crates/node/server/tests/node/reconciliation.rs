@@ -39,7 +39,7 @@ fn create_incompleteness_check(
         panic!("the segment is not live");
     };
     move |report| {
-        report.unrecoverable_segments == [live.descriptor.id]
+        report.repair.unrecoverable_count == 1
             && report
                 .groups
                 .first()
@@ -52,10 +52,8 @@ async fn restart_lists_nothing_again_and_registers_only_a_new_disk() {
     let cluster = Cluster::start();
     let (previous, mut owner, projections) = start_moved_group(&cluster, |_| {}).await;
     let has_listed = |report: &NodeReport| {
-        report
-            .moving_groups
-            .iter()
-            .any(|check| check.listed_through >= check.epoch)
+        let mut groups = report.gaps.iter().flatten();
+        groups.any(|gaps| gaps.listed_through >= gaps.epoch)
     };
     previous.wait_for_report("its check", has_listed).await;
     let get_counts = || {
@@ -287,9 +285,8 @@ async fn zeroed_record_above_a_lowered_watermark_is_repaired() {
     let index = cluster.catalog.get_state().get_index();
     let has_missing_count = |count| {
         move |report: &NodeReport| {
-            report.incomplete_groups.first().is_some_and(|group| {
-                group.listed_through >= Some(index) && group.missing_segments.len() == count
-            })
+            let mut groups = report.gaps.iter().flatten();
+            groups.any(|gaps| gaps.listed_through >= index && gaps.missing_count == count)
         }
     };
     owner
@@ -459,10 +456,9 @@ async fn previous_owner_reports_what_it_holds() {
         }
     });
     let is_complete = |report: &NodeReport| {
-        let mut groups = report.moving_groups.iter();
-        let gaps = report.gaps.iter().flatten().next();
-        groups.any(|check| check.complete_through >= last && check.lost_range.is_none())
-            && gaps.is_some_and(|gaps| gaps.listed_through >= last && gaps.edits.is_empty())
+        report.gaps.iter().flatten().any(|gaps| {
+            gaps.listed_through >= last && gaps.edits.is_empty() && gaps.last_lost_at.0 == 0
+        })
     };
     previous
         .wait_for_report("a complete record", is_complete)
@@ -472,9 +468,8 @@ async fn previous_owner_reports_what_it_holds() {
     fs::remove_dir_all(&previous.config.data_dir).unwrap();
     previous.start_process();
     let has_loss = |report: &NodeReport| {
-        let mut groups = report.moving_groups.iter();
-        groups
-            .any(|check| check.complete_through < first && check.lost_range == Some((first, last)))
+        let mut groups = report.gaps.iter().flatten();
+        groups.any(|gaps| gaps.missing_count == 3 && gaps.last_lost_at == last)
     };
     previous.wait_for_report("the loss", has_loss).await;
     let ranges = cluster.catalog.get_state().gap_ranges[&(previous.id, GROUP)].clone();
@@ -489,7 +484,7 @@ async fn repair_of_an_unknown_segment_ends_only_if_the_index_omits_it() {
     let segment = projection.get_id();
     cluster.commit_segment(&projection);
     let committed_at = cluster.catalog.get_state().get_index();
-    let has_failed = |report: &NodeReport| report.unrecoverable_segments == [segment];
+    let has_failed = |report: &NodeReport| report.repair.unrecoverable_count == 1;
     node.wait_for_report("the failed repair", has_failed).await;
     let listed_count = cluster.catalog.update_state(|state| {
         state.verdicts.insert(segment, Verdict::Unknown);

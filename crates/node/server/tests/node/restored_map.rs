@@ -1,9 +1,7 @@
 //! Groups that moved after the backup from which the catalog is restored.
 
 use crate::cluster::*;
-use coravel_protocol::query::Verdict;
 use coravel_types::CatalogIncarnation;
-use std::time::Duration;
 
 #[tokio::test]
 async fn owner_in_a_restored_map_copies_the_group_from_every_node_that_stores_it() {
@@ -32,21 +30,16 @@ async fn owner_in_a_restored_map_copies_the_group_from_every_node_that_stores_it
     for (node, projection) in &mut holders {
         node.start_process();
         let expected = [(GROUP, projection.blocks.len() as u64)];
-        node.wait_for_report("the offer", |report| {
-            report.offered_group_count == 1 && report.offered_bytes == expected
-        })
-        .await;
+        node.wait_for_report("the offer", |report| report.offered_bytes == expected)
+            .await;
     }
     owner.start_process();
     owner.wait_until_complete().await;
     for (node, projection) in &holders {
         owner.assert_stored(projection).await;
-        node.wait_for_report("the confirmation", |report| {
-            report.offered_group_count == 0 && report.offered_bytes.is_empty()
-        })
-        .await;
-        node.run_scrub().await;
-        node.assert_stored(projection).await;
+        node.wait_for_report("the confirmation", |report| report.offered_bytes.is_empty())
+            .await;
+        wait_until("the erasure", || !node.find_stored(projection).exists()).await;
     }
 }
 
@@ -65,58 +58,13 @@ async fn report_includes_a_released_group_until_its_owner_confirms_it() {
     let expected = [(GROUP, projection.blocks.len() as u64)];
     holder
         .wait_for_report("the released group", |report| {
-            report.offered_group_count == 0 && report.offered_bytes == expected
+            report.offered_bytes == expected
         })
         .await;
     owner.start_process();
     holder
         .wait_for_report("the confirmation", |report| report.offered_bytes.is_empty())
         .await;
-}
-
-#[tokio::test]
-async fn registration_lists_a_group_from_before_a_restore_until_it_is_assigned() {
-    let cluster = Cluster::start();
-    let mut node = cluster.start_node(0, |_| {}).await;
-    node.store_segment(1).await;
-    node.stop_process().await;
-    cluster.catalog.update_state(|state| {
-        state.map.version.incarnation = CatalogIncarnation(2);
-    });
-    cluster.assign_group(get_node_id(1, 1), &[]);
-    node.start_process();
-    node.add_superseded_incarnation(CatalogIncarnation(1));
-    let get_groups = || {
-        let record = cluster.catalog.get_state().map.nodes[&node.id].clone();
-        record.registration.unassigned_groups.clone()
-    };
-    wait_until("the group is listed", || {
-        get_groups() == Some([(GROUP, 1)].into())
-    })
-    .await;
-    cluster.assign_group(node.id, &[]);
-    wait_until("no group is listed", || get_groups().is_none()).await;
-}
-
-#[tokio::test]
-async fn registration_counts_no_deleted_segment() {
-    let cluster = Cluster::start();
-    let mut node = cluster.start_node(0, |_| {}).await;
-    let segment = node.store_segment(1).await.get_id();
-    node.stop_process().await;
-    cluster.catalog.update_state(|state| {
-        state.map.version.incarnation = CatalogIncarnation(2);
-        state.verdicts.insert(segment, Verdict::Retained);
-    });
-    cluster.assign_group(get_node_id(1, 1), &[]);
-    node.start_process();
-    node.add_superseded_incarnation(CatalogIncarnation(1));
-    let get_groups = || {
-        let record = cluster.catalog.get_state().map.nodes[&node.id].clone();
-        record.registration.unassigned_groups.clone()
-    };
-    wait_until("the group is listed", || get_groups().is_some()).await;
-    assert_eq!(get_groups(), Some([(GROUP, 0)].into()));
 }
 
 /// Returns the owner in a restored map, and a node that stores its confirmed projection.
@@ -143,20 +91,9 @@ async fn restore_moved_group(
 }
 
 #[tokio::test]
-async fn assignment_from_a_backup_does_not_release_a_node_without_its_checkpoint() {
-    let cluster = Cluster::start();
-    let ([_owner, holder], projection) = restore_moved_group(&cluster, false).await;
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    holder.assert_stored(&projection).await;
-}
-
-#[tokio::test]
 async fn node_deletes_a_confirmed_group_from_before_a_restore() {
     for keeps_checkpoint in [true, false] {
         let cluster = Cluster::start();
-        cluster.catalog.update_state(|state| {
-            state.map.membership.feature_level = coravel_types::FeatureLevel::TICKETS_AND_LEASES;
-        });
         let ([owner, holder], projection) = restore_moved_group(&cluster, keeps_checkpoint).await;
         wait_until("the erasure", || !holder.find_stored(&projection).exists()).await;
         owner.assert_stored(&projection).await;

@@ -23,14 +23,11 @@ async fn start_listening(node: &mut Node<'_>) {
 }
 
 /// Returns a node that has restarted without the catalog, and its projection.
-async fn start_isolated_node(cluster: &Cluster, level: FeatureLevel) -> (Node<'_>, Projection) {
-    cluster
-        .catalog
-        .update_state(|state| state.map.membership.feature_level = level);
+async fn start_isolated_node(cluster: &Cluster) -> (Node<'_>, Projection) {
     let mut node = cluster.start_node(0, |_| {}).await;
     let projection = node.store_segment(1).await;
     node.wait_for_report("the level is recorded", |report| {
-        report.max_feature_level == level
+        report.max_feature_level == FeatureRange::SERVED.min
     })
     .await;
     node.stop_process().await;
@@ -80,7 +77,7 @@ async fn relay_list(
 #[tokio::test]
 async fn isolated_node_serves_gateways_only_after_a_fresh_list_of_the_catalog() {
     let cluster = Cluster::start();
-    let (node, projection) = start_isolated_node(&cluster, FeatureLevel::TICKETS_AND_LEASES).await;
+    let (node, projection) = start_isolated_node(&cluster).await;
     assert!(is_read_refused(&node, &projection).await);
 
     let (pki, superseded) = (&cluster.pki, CatalogIncarnation(9));
@@ -124,20 +121,10 @@ async fn isolated_node_serves_gateways_only_after_a_fresh_list_of_the_catalog() 
         .unwrap();
 }
 
-#[tokio::test]
-async fn isolated_node_needs_no_list_before_the_upgrade_is_finalized() {
-    let cluster = Cluster::start();
-    let (node, projection) = start_isolated_node(&cluster, FeatureLevel::STRICT_RESTORE).await;
-    assert!(!is_read_refused(&node, &projection).await);
-}
-
 /// A documented limit: the node cannot tell this from a short outage of the catalog.
 #[tokio::test]
 async fn isolated_node_serves_a_revoked_gateway_within_max_revocation_age() {
     let cluster = Cluster::start();
-    cluster.catalog.update_state(|state| {
-        state.map.membership.feature_level = FeatureLevel::TICKETS_AND_LEASES
-    });
     let mut node = cluster.start_node(0, |_| {}).await;
     let projection = node.store_segment(1).await;
     node.stop_process().await;

@@ -156,14 +156,10 @@ async fn sweep_that_is_old_by_the_catalogs_time_confirms_no_receipt() {
 
 #[tokio::test]
 async fn sweep_that_leaves_a_dead_projection_confirms_no_receipt() {
-    // Behind the fence, the node deletes nothing.
-    let cluster = Cluster::start_without_witnesses();
+    let cluster = Cluster::start();
     let node = cluster.start_node(0, |_| {}).await;
     let orphan = node.store_segment(1).await;
-    cluster.catalog.update_state(|state| {
-        state.supersede_segment(orphan.get_id());
-        state.verdicts.insert(orphan.get_id(), Verdict::Dead);
-    });
+    node.roll_back_catalog(&orphan).await;
     let request = NodeRequest::ConfirmSweep { after: None };
     let reply = node.call_node::<LostProjections>(GATEWAY, request).await;
     assert!(

@@ -116,7 +116,7 @@ impl Model {
                 .collect(),
             ..ClusterMap::default()
         };
-        map.membership.feature_level = FeatureLevel::STRICT_RESTORE;
+        map.membership.feature_level = FeatureRange::SERVED.min;
         let cluster = ClusterState {
             map: Arc::new(map),
             hints: Arc::default(),
