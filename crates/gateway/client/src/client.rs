@@ -28,22 +28,10 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{io, path::PathBuf};
-use tokio::sync::{mpsc, watch};
-use tokio::time::Instant;
+use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-const INCARNATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// Bounds the delay of a client's start, and of the next check, while nodes are silent.
-const SHORT_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
-/// On a congested link, every reply takes longer than `SHORT_REPLY_TIMEOUT`.
-const LONG_REPLY_TIMEOUT: Duration = Duration::from_secs(20);
-/// Checks with `LONG_REPLY_TIMEOUT` run while the last confirmation is older than this.
-const LONG_CHECK_THRESHOLD: Duration = Duration::from_secs(5);
-/// Shorter than the time that an administrator needs to restore a catalog.
-const MAX_INCARNATION_CONFIRMATION_AGE: Duration = Duration::from_secs(60);
-/// Covers one more check, as after a pause of the process.
-const INCARNATION_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 const STRAGGLER_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One hospital's access to a cluster. Clones share all state.
@@ -74,55 +62,14 @@ pub(crate) struct ClientState {
     pub translator: Arc<Translator>,
     pub lister: Lister,
     keyring: Arc<ArcSwap<Keyring>>,
-    /// Cancelled after the first `NodeClient::check_incarnation` with a map.
-    first_incarnation_check: CancellationToken,
-    /// The start of the last such check that enough nodes answered.
-    incarnation_confirmed_at: watch::Sender<Option<Instant>>,
     lease_maintenance: TaskTracker,
     shutdown: CancellationToken,
-}
-
-/// Calls `check` with a reply timeout, and records the start of each call that returns true. Cancels
-/// `first_check` after the first call. Never returns.
-async fn run_incarnation_checks<F: Future<Output = bool>>(
-    check: impl Fn(Duration) -> F,
-    confirmed_at: &watch::Sender<Option<Instant>>,
-    first_check: &CancellationToken,
-) {
-    let run_check = async |reply_timeout| {
-        let start = Instant::now();
-        if check(reply_timeout).await {
-            confirmed_at.send_modify(|time| *time = (*time).max(Some(start)));
-        }
-    };
-    let short_checks = async {
-        loop {
-            run_check(SHORT_REPLY_TIMEOUT).await;
-            first_check.cancel();
-            tokio::time::sleep(INCARNATION_CHECK_INTERVAL).await;
-        }
-    };
-    let long_checks = async {
-        first_check.cancelled().await;
-        loop {
-            let time = *confirmed_at.borrow();
-            if time.is_none_or(|time| time.elapsed() > LONG_CHECK_THRESHOLD) {
-                run_check(LONG_REPLY_TIMEOUT).await;
-            }
-            tokio::time::sleep(INCARNATION_CHECK_INTERVAL).await;
-        }
-    };
-    tokio::join!(short_checks, long_checks);
 }
 
 impl Drop for ClientState {
     fn drop(&mut self) {
         self.shutdown.cancel();
     }
-}
-
-fn is_confirmation_recent(confirmed_at: &Option<Instant>) -> bool {
-    confirmed_at.is_some_and(|time| time.elapsed() < MAX_INCARNATION_CONFIRMATION_AGE)
 }
 
 impl Client {
@@ -176,8 +123,6 @@ impl Client {
             lister: Lister::new(translator.clone(), shutdown.clone()),
             translator,
             keyring,
-            first_incarnation_check: CancellationToken::new(),
-            incarnation_confirmed_at: watch::Sender::default(),
             lease_maintenance: TaskTracker::new(),
             shutdown,
             config,
@@ -211,49 +156,16 @@ impl Client {
             .run_until_cancelled_owned(auditor.run_audits(suspicions, decode_failures));
         executors.spawn(Priority::Background, audits);
         let nodes = NodeClient::new(state.monitor.get_view().clone());
-        state.monitor.spawn_task(nodes.clone().relay_revocations());
-        let first_check = state.first_incarnation_check.clone();
-        let confirmed_at = state.incarnation_confirmed_at.clone();
-        state.monitor.spawn_task(async move {
-            let mut maps = nodes.get_view().subscribe_map();
-            drop(
-                maps.wait_for(|map| map.version != MapVersion::default())
-                    .await,
-            );
-            let check = |reply_timeout| nodes.check_incarnation(reply_timeout);
-            run_incarnation_checks(check, &confirmed_at, &first_check).await;
-        });
+        state.monitor.spawn_task(nodes.relay_revocations());
     }
 
-    /// Waits, without a bound, until the client has a map and has asked nodes whether a restore has
-    /// superseded its catalog. An earlier query may be answered by such a catalog.
-    pub async fn wait_for_incarnation_check(&self) {
-        self.0.first_incarnation_check.cancelled().await;
-    }
-
-    /// Returns whether `confirm_incarnation` succeeds without waiting.
-    pub fn is_incarnation_confirmed(&self) -> bool {
-        is_confirmation_recent(&self.0.incarnation_confirmed_at.borrow())
-    }
-
-    /// Fails unless enough nodes have recently answered whether a restore has superseded the catalog.
-    /// A client that reaches neither them nor the restored catalog cannot know of the restore.
-    pub async fn confirm_incarnation(&self) -> Result<()> {
-        if self.is_incarnation_confirmed() {
-            return Ok(());
-        }
-        let mut receiver = self.0.incarnation_confirmed_at.subscribe();
-        let confirmation = Box::pin(receiver.wait_for(is_confirmation_recent));
-        match coravel_runtime::run_with_timeout(INCARNATION_CONFIRMATION_TIMEOUT, confirmation)
-            .await
-        {
-            Some(_) => Ok(()),
-            None => Err(ClientError::CatalogUnavailable {
-                reason: "the nodes of fewer than 3 operators confirm that no restore has \
-                         superseded it"
-                    .into(),
-            }),
-        }
+    /// Waits, without a bound, until the client has a map. Until then it knows neither whether it
+    /// supports the catalog's feature level, nor which incarnations that catalog supersedes.
+    pub async fn wait_for_first_map(&self) {
+        let mut maps = self.0.monitor.get_view().subscribe_map();
+        let first_map = maps.wait_for(|map| map.version != MapVersion::default());
+        // The view keeps the sender.
+        drop(first_map.await);
     }
 
     /// Keeps the positions of the last acknowledged mutations in the file `path`, so that their
@@ -297,17 +209,6 @@ impl Client {
             };
             tracing::info!(cause, "waiting for the catalog and its placement groups");
             report_cause(cause);
-        }
-        let check = || Box::pin(self.wait_for_incarnation_check());
-        if coravel_runtime::run_with_timeout(INCARNATION_CONFIRMATION_TIMEOUT, check())
-            .await
-            .is_none()
-        {
-            report_cause(
-                "too few nodes have answered whether a restore has superseded the catalog"
-                    .to_owned(),
-            );
-            check().await;
         }
         // The probes measure the latencies by which the first read selects its sources.
         let monitor = self.0.monitor.clone();
@@ -398,26 +299,5 @@ impl Client {
     ) -> Result<T> {
         let content = open_document(&self.get_keyring(), label, context, sealed)?;
         Ok(postcard::from_bytes(&content).map_err(SealError::from)?)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use tokio::time::timeout;
-
-    #[tokio::test(start_paused = true)]
-    async fn slow_replies_keep_the_incarnation_confirmed() {
-        let (confirmed_at, first_check) = (watch::Sender::default(), CancellationToken::new());
-        let check = async |reply_timeout| {
-            let reply = tokio::time::sleep(Duration::from_secs(8));
-            timeout(reply_timeout, reply).await.is_ok()
-        };
-        let checks = run_incarnation_checks(check, &confirmed_at, &first_check);
-        timeout(5 * MAX_INCARNATION_CONFIRMATION_AGE, checks)
-            .await
-            .unwrap_err();
-        let age = confirmed_at.borrow().unwrap().elapsed();
-        assert!(age < MAX_INCARNATION_CONFIRMATION_AGE / 2, "{age:?}");
     }
 }

@@ -115,7 +115,7 @@ impl AccessKeyCache {
             return Ok(());
         }
         // Every request needs a key, so none is answered before this.
-        self.0.client.wait_for_incarnation_check().await;
+        self.0.client.wait_for_first_map().await;
         let read_at = Some(Instant::now());
         let document = read_document(&self.0.client).await?;
         let revocations = self.merge_revocations(&document);
@@ -290,11 +290,6 @@ impl AccessKeyCache {
             };
             readiness.set_problem(ProblemKind::Catalog, problem);
             let has_access_keys = is_fresh && self.0.has_checked_keyring.load(Ordering::Acquire);
-            let problem =
-                (has_access_keys && !self.0.client.is_incarnation_confirmed()).then(|| {
-                    "too few nodes confirm that no restore has superseded the catalog".to_owned()
-                });
-            readiness.set_problem(ProblemKind::UnconfirmedCatalog, problem);
             readiness.set_ready(has_access_keys);
             tokio::time::sleep(READINESS_INTERVAL).await;
         }
@@ -317,14 +312,6 @@ impl AccessKeyCache {
             let deadline = (start + SEALING_TIMEOUT).into();
             drop(tokio::time::timeout_at(deadline, updates.wait_for(|_| !is_unsealed())).await);
         }
-    }
-
-    fn is_key_revoked(&self, id: &str) -> bool {
-        let known = self
-            .0
-            .record
-            .add_key_revocations(&KeyRevocations::default());
-        known.revoked_ids.contains(id)
     }
 
     fn has_fresh_key(&self, id: &str) -> bool {
@@ -350,12 +337,7 @@ impl S3Auth for AccessKeyCache {
                 .into_s3()?;
         }
         self.wait_for_sealing(id).await;
-        let key = self.get_cached_key(id);
-        // A revocation is permanent. Every other answer is wrong if the catalog is superseded.
-        if key.is_ok() || !self.is_key_revoked(id) {
-            self.0.client.confirm_incarnation().await.into_s3()?;
-        }
-        let key = key?;
+        let key = self.get_cached_key(id)?;
         let secret = key.secret.as_deref().map(SecretKey::from);
         secret.ok_or_else(|| s3_error!(ServiceUnavailable, "{}", SEALED_SECRET_MESSAGE))
     }
