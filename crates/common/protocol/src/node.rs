@@ -3,9 +3,8 @@
 //! A *data message* holds one or more whole, consecutive blocks and nothing else.
 
 use coravel_types::{
-    BatchItem, CatalogIncarnation, CommitIndex, DiskIncarnation, GroupId, Identity, MapVersion,
-    NodeId, OperatorId, ProjectionDigests, ProjectionHeader, SegmentDescriptor, SegmentId,
-    SignedRevocation,
+    BatchItem, CommitIndex, DiskIncarnation, GroupId, Identity, MapVersion, NodeId, OperatorId,
+    ProjectionDigests, ProjectionHeader, SegmentDescriptor, SegmentId, SignedRevocation,
 };
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -27,7 +26,7 @@ pub fn get_max_request_size(caller: Identity) -> usize {
 
 /// Each request is answered by one `NodeReply` of the type that its variant names.
 ///
-/// The numbers 5 and 7 are reserved: release 0.2.0 used them.
+/// The numbers 5, 7 and 30 are reserved: earlier releases used them.
 #[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
 #[cbor(flat)]
 pub enum NodeRequest {
@@ -102,10 +101,6 @@ pub enum NodeRequest {
     /// then sends a `SignedRevocationList`. Second reply, once the node applies it: `()`.
     #[n(180)]
     RelayRevocations,
-    /// Every role. Reply: `bool`, whether the node knows that
-    /// a restore has superseded the incarnation.
-    #[n(30)]
-    IsSuperseded(#[n(0)] CatalogIncarnation),
     /// Administrators. Reply: `Option<SlotGrant>`, the first
     /// grant to the operator that any of the node's maps has had.
     #[n(31)]

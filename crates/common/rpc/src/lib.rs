@@ -3,7 +3,6 @@
 mod acknowledgements;
 mod catalog_client;
 mod cluster_view;
-mod incarnation_check;
 mod leader_load;
 mod map_watcher;
 mod node_client;
@@ -17,7 +16,6 @@ mod tickets;
 pub use acknowledgements::Acknowledgements;
 pub use catalog_client::{CatalogClient, CatalogError};
 pub use cluster_view::{CertificationError, CertifiedNode, ClusterView, StaleMap};
-pub use incarnation_check::RestoreReports;
 pub use node_client::{NodeClient, NodeError, receive_reply};
 pub use settlement::Urgency;
 pub use tickets::{Commit, HeldTicket};

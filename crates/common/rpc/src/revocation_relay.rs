@@ -5,7 +5,7 @@ use crate::{NodeClient, receive_reply};
 use coravel_protocol::node::NodeRequest;
 use coravel_protocol::revocation::RevocationChallenge;
 use coravel_transport::StreamOptions;
-use coravel_types::{FeatureLevel, NodeId};
+use coravel_types::NodeId;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -27,11 +27,9 @@ impl NodeClient {
         let (mut relays, mut active_nodes) = (FuturesUnordered::new(), BTreeSet::new());
         loop {
             let view = self.get_view();
-            if view.get_map().membership.feature_level >= FeatureLevel::TICKETS_AND_LEASES {
-                for &node in &view.get_hints().down_nodes {
-                    if active_nodes.insert(node) {
-                        relays.push(self.relay_and_wait(node));
-                    }
+            for &node in &view.get_hints().down_nodes {
+                if active_nodes.insert(node) {
+                    relays.push(self.relay_and_wait(node));
                 }
             }
             tokio::select! {

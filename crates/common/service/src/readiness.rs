@@ -26,8 +26,6 @@ pub enum ProblemKind {
     /// A node cannot write the head that renews the catalog's lease.
     HeadStore,
     UnreachableNodes,
-    /// Too few nodes confirm a gateway's catalog, or other nodes report a node's as superseded.
-    UnconfirmedCatalog,
     /// A gateway does not apply the lifecycle rules of a bucket.
     Lifecycle,
 }

@@ -15,7 +15,7 @@ use coravel_protocol::node::{
 use coravel_runtime::{Buffer, CpuClass};
 use coravel_store::{RecordBuffer, StoreError, VerifiedRecord};
 use coravel_types::{
-    BatchItem, FeatureLevel, GroupId, NodeId, ProjectionDigests, SegmentDescriptor, Slot, WorkClass,
+    BatchItem, GroupId, NodeId, ProjectionDigests, SegmentDescriptor, Slot, WorkClass,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -94,8 +94,7 @@ impl Attempt {
         if let Some(&node) = nodes.find(|&&node| certify_node(node).is_err()) {
             return Err(attribute_refusal(node));
         }
-        let mask_cipher = (map.membership.feature_level >= FeatureLevel::LIFECYCLE_AND_ERASURE)
-            .then_some(MaskCipher::Aegis128X2);
+        let mask_cipher = MaskCipher::Aegis128X2;
         let (method, plan) = match self.source {
             Source::PreviousOwner(_) => (RepairMethod::Copy, None),
             Source::Chain([first, second, third, fourth]) => {
@@ -109,7 +108,7 @@ impl Attempt {
                     nonce,
                 };
                 let plan = CertifiedPlan::certify_plan(plan, &map, certify_node)?;
-                let plan = plan.with_mask_cipher(mask_cipher.unwrap_or_default());
+                let plan = plan.with_mask_cipher(mask_cipher);
                 // An unusable public key concerns every item.
                 self.context.derive_masks(&plan, TARGET_POSITION)?;
                 (RepairMethod::Chain { parties, nonce }, Some(plan))
@@ -120,7 +119,7 @@ impl Attempt {
             method,
             map_version: map.version,
             window_size: self.context.config.window_size,
-            mask_cipher,
+            mask_cipher: Some(mask_cipher),
             reports_delays: self.on_admission.is_some().then_some(true),
         };
         Ok((request, plan))

@@ -2,10 +2,9 @@
 
 use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::error::MaintenanceError;
-use crate::restore_checks::{check_commit_history, confirm_incarnation};
 use coravel_protocol::query::{GetVerdicts, Verdict};
 use coravel_rpc::Urgency;
-use coravel_types::SegmentId;
+use coravel_types::{MapVersion, SegmentId};
 use futures::future::join_all;
 use std::convert::Infallible;
 use std::time::Duration;
@@ -44,7 +43,7 @@ pub async fn run_pending_deletions(context: &NodeContext) -> Infallible {
 }
 
 /// Deletes those of `candidates` that two catalog replicas declare dead, so that the corruption of
-/// one deletes nothing (I16). If their incarnation is unconfirmed, a sweep follows its confirmation.
+/// one deletes nothing (I16).
 pub async fn delete_confirmed_dead(
     context: &NodeContext,
     candidates: &[SegmentId],
@@ -52,10 +51,6 @@ pub async fn delete_confirmed_dead(
 ) -> Result<u64, MaintenanceError> {
     let mut deleted_count = 0;
     for batch in candidates.chunks(DELETION_BATCH_SIZE) {
-        if !confirm_incarnation(context).await {
-            context.wakeups.sweep.notify_one();
-            break;
-        }
         let queries = batch
             .chunks(QUERY_BATCH_SIZE)
             .map(|chunk| confirm_dead(context, chunk));
@@ -76,14 +71,9 @@ async fn confirm_dead(
     let query = GetVerdicts {
         segments: segments.to_vec(),
     };
-    let (catalog, mut responses) = (context.view.get_catalog(), Vec::new());
-    if context.has_catalog_lease().await? {
-        responses.push(
-            catalog
-                .run_settled_query(query.clone(), Urgency::Background)
-                .await?,
-        );
-    }
+    let catalog = context.view.get_catalog();
+    let settled = catalog.run_settled_query(query.clone(), Urgency::Background);
+    let mut responses = vec![settled.await?];
     responses.extend(catalog.run_query_twice(query).await?);
     let mut dead = Vec::new();
     for (index, &segment) in segments.iter().enumerate() {
@@ -113,7 +103,9 @@ pub async fn delete_projections(
     if segments.is_empty() {
         return Ok(0);
     }
-    check_commit_history(context).await?;
+    if context.view.get_map().version == MapVersion::default() {
+        context.wait_for_current_map().await?;
+    }
     if context.is_catalog_rolled_back() {
         return Ok(0);
     }

@@ -26,7 +26,6 @@ mod release;
 mod repair_deadline;
 mod reporter;
 mod requests;
-mod restore_checks;
 mod safety_record;
 mod scrub;
 mod scrub_pacer;

@@ -6,7 +6,6 @@ use crate::error::MaintenanceError;
 use crate::missing_projections::{add_damaged_segment, find_missing, start_repair, stat_missing};
 use crate::planner::{GroupRole, Listing, ListingScope, Planner, RepairFailure};
 use crate::repair_deadline::update_deadline_rate;
-use crate::restore_checks::handle_rollback;
 use crate::scrub::reverify_unrecoverable_segments;
 use crate::settlement::wait_for_settled_assignment;
 use coravel_protocol::command::CatalogPosition;
@@ -67,14 +66,12 @@ async fn watch_map(context: &NodeContext) -> StoreError {
         let slot = context.view.get_certified_slot(context.id.operator).ok();
         apply_map(context, &map, slot);
         let revocations = context.view.get_endpoint().get_permanent_revocations();
-        let is_new_incarnation = context.safety_record.record_map_version(map.version);
         let level = map.membership.feature_level;
         let is_new_level = context.safety_record.record_feature_level(level);
         if is_new_level {
             tracing::info!("the cluster has reached feature level {level}");
         }
-        if context.safety_record.add_revocations(&revocations) || is_new_incarnation || is_new_level
-        {
+        if context.safety_record.add_revocations(&revocations) || is_new_level {
             context.wakeups.checkpoint.notify_one();
         }
         drop(map);
@@ -89,6 +86,20 @@ async fn watch_map(context: &NodeContext) -> StoreError {
         // The sender lives as long as `context.view`.
         drop(maps.changed().await);
     }
+}
+
+/// A linearizable read went backwards, so the catalog has lost commits, which takes two old disks.
+/// It will reuse their indexes, and declare their segments dead when their leases close.
+fn handle_rollback(context: &NodeContext, incarnation: coravel_types::CatalogIncarnation) {
+    tracing::error!(
+        %incarnation,
+        "the catalog has lost commits; deleting nothing until it is restored from a backup"
+    );
+    context.update_planner(|planner| planner.discard_commits(coravel_types::CommitIndex(0)));
+    context
+        .safety_record
+        .set_rolled_back_incarnation(incarnation);
+    context.wakeups.checkpoint.notify_one();
 }
 
 fn apply_map(context: &NodeContext, map: &ClusterMap, slot: Option<Slot>) {

@@ -1,15 +1,13 @@
 //! Keeps the node's record in the cluster map equal to what the node is.
 
 use crate::NodeRunError;
-use crate::context::{NodeContext, QUERY_BATCH_SIZE};
+use crate::context::NodeContext;
 use crate::mount_check::DataMount;
-use crate::release::list_unassigned_groups;
 use coravel_protocol::command::Command;
-use coravel_protocol::query::{GetPosition, Verdict};
+use coravel_protocol::query::GetPosition;
 use coravel_rpc::CatalogError;
 use coravel_service::{ProblemKind, Readiness};
-use coravel_types::{ClusterMap, GroupId, MapVersion, NodeRegistration, SegmentId};
-use std::collections::BTreeMap;
+use coravel_types::{ClusterMap, MapVersion, NodeRegistration};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
@@ -30,29 +28,19 @@ pub async fn maintain_registration(
     let mount = DataMount::from_directory(&context.config.data_dir);
     wait_for_first_map(context).await;
     let (mut last_error, mut last_weight) = (None, None);
-    let (mut segment_counts, mut registered_groups) = (BTreeMap::new(), None);
     loop {
         let map = maps.borrow_and_update().clone();
         let (record, has_map) = (
             map.nodes.get(&context.id).cloned(),
             map.version != MapVersion::default(),
         );
-        let groups = update_segment_counts(context, &map, &mut segment_counts).await;
-        let incarnation = map.version.incarnation;
         drop(map);
-        let groups = Some(groups).filter(|groups| !groups.is_empty());
-        // The leader records only some of the stated groups.
-        let recorded_groups = record
-            .as_ref()
-            .and_then(|record| record.registration.unassigned_groups.clone());
-        let are_groups_current =
-            recorded_groups == groups || registered_groups == Some((incarnation, groups.clone()));
-        let mut registration = NodeRegistration {
+        let registration = NodeRegistration {
             address: address.clone(),
             host: host.clone(),
             capacity_bytes: context.store.get_status().capacity_bytes,
             disk_incarnation: context.store.get_disk_incarnation(),
-            unassigned_groups: recorded_groups,
+            unassigned_groups: None,
             certificate_chain: context.view.get_endpoint().get_credentials().get_chain(),
             mount_point: mount.as_ref().and_then(DataMount::format_mount_point),
         };
@@ -62,9 +50,7 @@ pub async fn maintain_registration(
         {
             return error;
         }
-        if let Some(record) =
-            record.filter(|record| are_groups_current && record.registration == registration)
-        {
+        if let Some(record) = record.filter(|record| record.registration == registration) {
             readiness.set_problem(ProblemKind::RefusedNode, None);
             let (weight, capacity_bytes) = (record.get_weight(), registration.capacity_bytes);
             if last_weight.replace(weight) != Some(weight) && weight < capacity_bytes {
@@ -78,7 +64,6 @@ pub async fn maintain_registration(
             drop(timeout(RECHECK_INTERVAL, maps.changed()).await);
             continue;
         }
-        registration.unassigned_groups = groups.clone();
         let command = Command::RegisterNode(Box::new(registration));
         let (catalog, mut error) = (context.view.get_catalog(), None);
         if !has_map {
@@ -92,7 +77,6 @@ pub async fn maintain_registration(
         if error.is_none() {
             error = catalog.run_command(command).await.err();
         }
-        registered_groups = error.is_none().then_some((incarnation, groups));
         match &error {
             None => tracing::info!(address, host, "registered the node"),
             Some(_) if error == last_error => {}
@@ -112,52 +96,6 @@ async fn wait_for_first_map(context: &NodeContext) -> bool {
     let mut maps = context.view.subscribe_map();
     let first_map = maps.wait_for(|map| map.version != MapVersion::default());
     timeout(FIRST_MAP_TIMEOUT, first_map).await.is_ok()
-}
-
-/// Returns the live segment count of each group that the node stores from before a restore, and
-/// caches it in `segment_counts`. Without verdicts the count is 0, until the next call.
-async fn update_segment_counts(
-    context: &NodeContext,
-    map: &ClusterMap,
-    segment_counts: &mut BTreeMap<GroupId, Option<u32>>,
-) -> BTreeMap<GroupId, u32> {
-    let known_counts = std::mem::take(segment_counts);
-    let is_restored = !(context.view.get_endpoint().get_superseded_incarnations()).is_empty();
-    if !is_restored {
-        return BTreeMap::new();
-    }
-    let mut uncounted_groups = Vec::new();
-    for group in list_unassigned_groups(context, map) {
-        if let Some(&count) = known_counts.get(&group) {
-            segment_counts.insert(group, count);
-            continue;
-        }
-        match context.maintenance_store.list_segments(group).await {
-            Ok(segments) if segments.is_empty() => drop(segment_counts.insert(group, None)),
-            // Each failed query can take a timeout.
-            Ok(_) if !uncounted_groups.is_empty() => uncounted_groups.push(group),
-            Ok(segments) => match count_live_segments(context, &segments).await {
-                Some(count) => drop(segment_counts.insert(group, Some(count))),
-                None => uncounted_groups.push(group),
-            },
-            Err(error) => tracing::debug!(%group, %error, "cannot list an unassigned group"),
-        }
-    }
-    segment_counts
-        .iter()
-        .filter_map(|(&group, &count)| Some((group, count?)))
-        .chain(uncounted_groups.into_iter().map(|group| (group, 0)))
-        .collect()
-}
-
-async fn count_live_segments(context: &NodeContext, segments: &[SegmentId]) -> Option<u32> {
-    let mut live_count = 0;
-    for batch in segments.chunks(QUERY_BATCH_SIZE) {
-        for (_, verdict) in context.fetch_verdicts(batch).await.ok()? {
-            live_count += u32::from(matches!(verdict, Verdict::Live(_)));
-        }
-    }
-    Some(live_count)
 }
 
 pub fn read_host_name() -> String {

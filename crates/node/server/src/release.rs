@@ -2,25 +2,21 @@
 //!
 //! The release is one replica's word, and the new owner may have skipped a segment on another's. So
 //! a live projection is deleted only once the new owner has confirmed that it stores it.
-//!
-//! At feature level 6, a restored map may name an owner that has since given its group away. So the
-//! node also offers each other group that it stores without being its source, and deletes nothing
-//! of those.
+//! A catalog with a lease has every settled assignment, also after a restore, so any of its maps can
+//! release the node.
 
-use crate::checkpoint::GroupRecord;
 use crate::collector::{delete_confirmed_dead, delete_projections, select_dead};
 use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::error::MaintenanceError;
 use crate::settlement::settle_map;
-use coravel_protocol::head::has_catalog_lease;
 use coravel_protocol::node::{NodeRequest, StoredProjections};
 use coravel_protocol::query::Verdict;
 use coravel_rpc::{NodeClient, NodeError, Urgency};
 use coravel_runtime::Backoff;
 use coravel_transport::StreamOptions;
 use coravel_types::{
-    Assignment, CatalogIncarnation, ClusterMap, CommitIndex, GroupId, MapVersion, NodeId,
-    ProjectionHeader, SegmentId, Slot,
+    Assignment, CatalogIncarnation, ClusterMap, GroupId, MapVersion, NodeId, ProjectionHeader,
+    SegmentId, Slot,
 };
 use futures::StreamExt;
 use std::collections::BTreeMap;
@@ -35,87 +31,21 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// Bounds the listings in memory. Fewer silent owners than this delay no other owner's groups.
 const MAX_CONCURRENT_OWNERS: usize = 16;
 
-/// Returns whether `map` releases `node` from a group that it owned under `record`.
-///
-/// A map that was restored from a backup may not know that the node has the only copy, so only
-/// the incarnation that assigned the group can release it.
-fn is_released(
-    map: &ClusterMap,
-    node: NodeId,
-    slot: Slot,
-    group: GroupId,
-    record: GroupRecord,
-) -> bool {
-    map.version.incarnation == record.incarnation
-        && map
-            .get_assignment(group, slot)
-            .is_some_and(|current| current.epoch > record.epoch)
-        && map.list_sources(group, slot).all(|source| source != node)
+fn is_released(map: &ClusterMap, node: NodeId, slot: Slot, group: GroupId) -> bool {
+    map.list_sources(group, slot).all(|source| source != node)
 }
 
-/// Returns the record of a stored group that a lost checkpoint listed. If the catalog has never been
-/// restored, only the incarnation of `map` can have assigned it.
-/// Otherwise the record permits only a release by a move that follows the node's first map of it.
-fn infer_group_record(context: &NodeContext, map: &ClusterMap) -> Option<GroupRecord> {
-    let endpoint = context.view.get_endpoint();
-    let is_only_incarnation = endpoint.get_superseded_incarnations().is_empty();
-    let epoch = if is_only_incarnation {
-        CommitIndex(0)
-    } else {
-        let first = context.safety_record.get_first_map_version();
-        first
-            .filter(|version| version.incarnation == map.version.incarnation)?
-            .index
-    };
-    Some(GroupRecord {
-        incarnation: map.version.incarnation,
-        epoch,
-        watermark: CommitIndex(0),
-    })
-}
-
-/// Returns the assignment after which `map` can release the node from `group`. A catalog with a lease
-/// has every settled assignment, also after a restore, so any of its maps can.
-fn find_group_record(
-    context: &NodeContext,
-    map: &ClusterMap,
-    group: GroupId,
-) -> Option<GroupRecord> {
-    if has_catalog_lease(map.membership.feature_level) {
-        return Some(GroupRecord {
-            incarnation: map.version.incarnation,
-            epoch: CommitIndex(0),
-            watermark: CommitIndex(0),
-        });
+/// Returns whether an earlier incarnation than `current` may have assigned `group` to the node. After
+/// a restore that has adopted no map, the node may then store the only copy.
+fn precedes_restore(context: &NodeContext, current: CatalogIncarnation, group: GroupId) -> bool {
+    match context.checkpointer.state.lock().groups.get(&group) {
+        Some(record) => record.incarnation != current,
+        None => !(context.view.get_endpoint().get_superseded_incarnations()).is_empty(),
     }
-    let record = context
-        .checkpointer
-        .state
-        .lock()
-        .groups
-        .get(&group)
-        .copied();
-    record.or_else(|| infer_group_record(context, map))
 }
 
-/// Returns the stored groups that `map` neither assigns to the node nor releases it from.
-pub fn list_unassigned_groups(context: &NodeContext, map: &ClusterMap) -> Vec<GroupId> {
-    let Some(slot) = context.store.get_slot() else {
-        return Vec::new();
-    };
-    let is_unassigned = |&group: &GroupId| {
-        let record = find_group_record(context, map, group);
-        map.list_sources(group, slot)
-            .all(|source| source != context.id)
-            && !record.is_some_and(|record| is_released(map, context.id, slot, group, record))
-    };
-    let groups = context.maintenance_store.list_groups();
-    groups.into_iter().filter(is_unassigned).collect()
-}
-
-/// For each group whose live projections its owner has confirmed, the assignment of that owner, and
-/// whether the group was released.
-type ConfirmedGroups = BTreeMap<GroupId, (CatalogIncarnation, Assignment, bool)>;
+/// For each group whose live projections its owner has confirmed, the assignment of that owner.
+type ConfirmedGroups = BTreeMap<GroupId, (CatalogIncarnation, Assignment)>;
 
 pub async fn release_groups_on_map_changes(context: &NodeContext) -> Infallible {
     let mut maps = context.view.subscribe_map();
@@ -137,7 +67,7 @@ pub async fn release_groups_on_map_changes(context: &NodeContext) -> Infallible 
     }
 }
 
-/// Releases or offers each group of which the node is no source, unless it is in
+/// Releases each group of which the node is no source, unless it is in
 /// `confirmed_groups`, and adds it to those. Returns false if any needs another attempt.
 async fn release_groups(context: &NodeContext, confirmed_groups: &mut ConfirmedGroups) -> bool {
     let Some(slot) = context.store.get_slot() else {
@@ -149,31 +79,26 @@ async fn release_groups(context: &NodeContext, confirmed_groups: &mut ConfirmedG
         .maintenance_store
         .list_groups()
         .into_iter()
-        .filter(|&group| {
-            map.list_sources(group, slot)
-                .all(|source| source != context.id)
-        })
+        .filter(|&group| is_released(&map, context.id, slot, group))
         .filter_map(|group| {
             let successor = map.get_assignment(group, slot)?;
-            let record = find_group_record(context, &map, group);
             Some(GroupHandover {
                 context,
                 slot,
                 group,
-                record: record.filter(|&record| is_released(&map, context.id, slot, group, record)),
+                precedes_restore: precedes_restore(context, incarnation, group),
                 successor,
                 map_version: map.version,
             })
         })
         .collect();
     drop(map);
-    let get_assignment =
-        |release: &GroupHandover| (incarnation, release.successor, release.record.is_some());
+    let get_assignment = |release: &GroupHandover| (incarnation, release.successor);
     releases
         .retain(|release| confirmed_groups.get(&release.group) != Some(&get_assignment(release)));
     let offered_count = releases
         .iter()
-        .filter(|release| release.record.is_none())
+        .filter(|release| release.precedes_restore)
         .count();
     context.offers.lock().group_count = offered_count as u32;
     // First, because each request to an owner that is down can take `CONFIRMATION_TIMEOUT`.
@@ -213,7 +138,7 @@ async fn transfer_groups<'a>(releases: Vec<&'a GroupHandover<'a>>) -> Vec<&'a Gr
         }
         let Err(error) = release.transfer_projections().await else {
             transferred.push(release);
-            let is_offer = release.record.is_none();
+            let is_offer = release.precedes_restore;
             let mut offers = context.offers.lock();
             offers.group_count -= u32::from(is_offer);
             offers.live_bytes.retain(|&(offered, _)| offered != group);
@@ -240,8 +165,7 @@ struct GroupHandover<'a> {
     context: &'a NodeContext,
     slot: Slot,
     group: GroupId,
-    /// `None` if the map does not release the node, which then keeps the group.
-    record: Option<GroupRecord>,
+    precedes_restore: bool,
     /// A confirmation counts under this assignment only. Otherwise two nodes that exchange a group
     /// could each delete on the word of the other.
     successor: Assignment,
@@ -272,10 +196,8 @@ impl GroupHandover<'_> {
         let (mut deleted_count, mut unconfirmed_count) = (0, 0);
         for segments in listing.chunks(QUERY_BATCH_SIZE) {
             let verdicts = context.fetch_verdicts(segments).await?;
-            if self.record.is_some() {
-                deleted_count +=
-                    delete_confirmed_dead(context, &select_dead(&verdicts), "orphan").await?;
-            }
+            deleted_count +=
+                delete_confirmed_dead(context, &select_dead(&verdicts), "orphan").await?;
             let live: Vec<_> = verdicts
                 .iter()
                 .filter_map(|(_, verdict)| match verdict {
@@ -293,7 +215,6 @@ impl GroupHandover<'_> {
             tracing::info!(%group, deleted_count, "deleted a released group");
         }
         match unconfirmed_count {
-            0 if self.record.is_none() => Ok(()),
             0 => Ok(context.maintenance_store.release_quarantine(group).await?),
             count => Err(MaintenanceError::Unconfirmed { count }),
         }
@@ -332,15 +253,11 @@ impl GroupHandover<'_> {
             context,
             slot,
             group,
-            record,
             successor,
             map_version,
+            ..
         } = *self;
-        let Some(record) = record else {
-            return Ok(0);
-        };
-        if context.has_catalog_lease().await? && !context.safety_record.is_map_settled(map_version)
-        {
+        if !context.safety_record.is_map_settled(map_version) {
             settle_map(context, Urgency::Background).await?;
         }
         context.wait_for_current_map().await?;
@@ -349,7 +266,8 @@ impl GroupHandover<'_> {
             .0
             .send_if_modified(|fenced| fenced.insert(group));
         let map = context.view.get_map();
-        let is_unchanged = is_released(&map, context.id, slot, group, record)
+        let is_unchanged = map.version.incarnation == map_version.incarnation
+            && is_released(&map, context.id, slot, group)
             && map.get_assignment(group, slot) == Some(successor);
         drop(map);
         let result = if is_unchanged {
@@ -362,44 +280,5 @@ impl GroupHandover<'_> {
             .0
             .send_if_modified(|fenced| fenced.remove(&group));
         result
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use coravel_types::{OperatorId, SLOT_COUNT};
-
-    #[test]
-    fn only_a_later_assignment_of_the_same_incarnation_releases() {
-        let [node, successor] = [0, 1].map(|index| NodeId {
-            operator: OperatorId(1),
-            index,
-        });
-        let (slot, group) = (Slot::ALL[1], GroupId(0));
-        let record = GroupRecord {
-            incarnation: CatalogIncarnation(7),
-            epoch: CommitIndex(10),
-            watermark: CommitIndex(0),
-        };
-        let check_map = |incarnation, assignment: Option<(NodeId, u64)>, previous: &[NodeId]| {
-            let mut map = ClusterMap::default();
-            map.version.incarnation = CatalogIncarnation(incarnation);
-            map.groups.extend(assignment.map(|(owner, epoch)| {
-                let epoch = CommitIndex(epoch);
-                [Assignment { owner, epoch }; SLOT_COUNT]
-            }));
-            map.previous_owners.insert((group, slot), previous.to_vec());
-            is_released(&map, node, slot, group, record)
-        };
-        assert!(check_map(7, Some((successor, 11)), &[]));
-        assert!(
-            !check_map(7, Some((successor, 11)), &[node]),
-            "previous owner"
-        );
-        assert!(!check_map(7, Some((node, 12)), &[]), "assigned again");
-        assert!(!check_map(7, Some((successor, 9)), &[]), "stale map");
-        assert!(!check_map(7, None, &[]), "no placement");
-        assert!(!check_map(8, Some((successor, 11)), &[]), "restored backup");
     }
 }

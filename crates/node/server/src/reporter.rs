@@ -7,7 +7,7 @@ use coravel_protocol::gaps::EditBudget;
 use coravel_protocol::status::{NodeReport, RepairProgress};
 use coravel_service::{ProblemKind, Readiness};
 use coravel_transport::Stream;
-use coravel_types::{DiskHealth, FeatureLevel};
+use coravel_types::DiskHealth;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::Duration;
@@ -90,13 +90,12 @@ fn build_report(
     rate: &mut RateEstimator,
     ranges: &mut ReportedRanges,
 ) -> NodeReport {
-    let feature_level = context.view.get_map().membership.feature_level;
     let disk = context.get_disk_status();
     let repairer = &context.repairer;
     let planner = context.planner.lock();
     let backlog = planner.summarize_backlog();
     let offers = context.offers.lock().clone();
-    let mut report = NodeReport {
+    NodeReport {
         boot_id,
         offered_group_count: offers.group_count,
         offered_bytes: offers.live_bytes,
@@ -127,11 +126,7 @@ fn build_report(
         unattempted_segments: Vec::new(),
         incomplete_groups: Vec::new(),
         moving_groups: Vec::new(),
-    };
-    if feature_level < FeatureLevel::TICKETS_AND_LEASES {
-        planner.add_legacy_gaps(&mut report);
     }
-    report
 }
 
 /// The samples of a counter within `RATE_WINDOW`, and the last one before it.

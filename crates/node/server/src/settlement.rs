@@ -4,7 +4,6 @@
 
 use crate::context::NodeContext;
 use crate::error::MaintenanceError;
-use coravel_protocol::head::has_catalog_lease;
 use coravel_protocol::query::GetPosition;
 use coravel_rpc::Urgency;
 use coravel_types::{ClusterMap, CommitIndex, GroupId, MapVersion, Slot};
@@ -40,9 +39,8 @@ pub async fn settle_map(context: &NodeContext, urgency: Urgency) -> Result<(), M
 
 /// Returns the version of `map` that must be settled before a write under an assignment's `epoch`.
 fn get_required_version(map: &ClusterMap, epoch: Option<CommitIndex>) -> Option<MapVersion> {
-    let index = epoch.filter(|_| has_catalog_lease(map.membership.feature_level))?;
     Some(MapVersion {
-        index,
+        index: epoch?,
         ..map.version
     })
 }

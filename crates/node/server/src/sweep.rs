@@ -9,9 +9,7 @@ use crate::collector::{DELETION_BATCH_SIZE, delete_confirmed_dead, select_dead};
 use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::erasure_sweeps::UnknownSegments;
 use crate::error::MaintenanceError;
-use crate::restore_checks::wait_for_confirmed_incarnation;
 use coravel_protocol::query::{GetRemovalCoverage, Verdict};
-use coravel_service::Readiness;
 use coravel_store::{LogPosition, StoreError};
 use coravel_types::{GroupId, SegmentId};
 use std::collections::BTreeMap;
@@ -47,7 +45,7 @@ struct Sweep<'a> {
     unknown_segments: Option<UnknownSegments>,
 }
 
-pub async fn sweep_periodically(context: &NodeContext, readiness: &Readiness) -> Infallible {
+pub async fn sweep_periodically(context: &NodeContext) -> Infallible {
     let (state, interval) = (&context.checkpointer.state, context.config.sweep_interval);
     if state.lock().last_sweep_end == DEFERRED_SWEEP_TIME {
         context.wakeups.sweep.notify_one();
@@ -60,7 +58,6 @@ pub async fn sweep_periodically(context: &NodeContext, readiness: &Readiness) ->
                 context.erasure_sweeps.lock().is_running = true;
                 state.lock().last_sweep_end = DEFERRED_SWEEP_TIME;
                 context.write_checkpoint().await;
-                wait_for_confirmed_incarnation(context, readiness).await;
             }
         }
         // While the node was down or cut off, the catalog may have trimmed dead entries.
@@ -92,7 +89,6 @@ pub async fn sweep_orphans(
     let (state, started_at) = (&context.checkpointer.state, SystemTime::now());
     let mut catalog_unix_ms = None;
     if scope == SweepScope::AllRecords {
-        // The catalog refuses it below the feature level of erasures.
         let coverage = context
             .view
             .get_catalog()

@@ -13,11 +13,9 @@ use crate::planner::Planner;
 use crate::safety_record::SafetyRecord;
 use crate::uploads::ActiveUploads;
 use coravel_chain::{Chain, MapWaiter};
-use coravel_protocol::head::has_catalog_lease;
 use coravel_protocol::query::{GetPosition, GetVerdicts, Verdict};
 use coravel_repair::Repairer;
 use coravel_rpc::ClusterView;
-use coravel_rpc::RestoreReports;
 use coravel_runtime::Priority;
 use coravel_store::{DiskStatus, ProjectionStore};
 use coravel_types::{DiskHealth, MapVersion, NodeId, SegmentId};
@@ -50,7 +48,6 @@ pub struct NodeContext {
     pub erasure_sweeps: Mutex<ErasureSweeps>,
     pub checkpointer: Checkpointer,
     pub safety_record: SafetyRecord,
-    pub restore_checks: RestoreChecks,
     /// Dead index entries that watermarks have passed. Each stays until its deletion has ended.
     pub pending_deletions: Mutex<VecDeque<SegmentId>>,
     pub revocation_relay_time: RevocationRelayTime,
@@ -61,13 +58,6 @@ pub struct NodeContext {
     pub wakeups: Wakeups,
     /// Whether a write probe is overdue.
     pub is_disk_stalled: AtomicBool,
-}
-
-#[derive(Default)]
-pub struct RestoreChecks {
-    /// The expiry time and the result of the last `NodeClient::confirm_incarnation`.
-    pub last_check: tokio::sync::Mutex<Option<(Instant, bool)>>,
-    pub reports: tokio::sync::Mutex<RestoreReports>,
 }
 
 /// When the node created the newest nonce that a relayed list has contained.
@@ -180,15 +170,5 @@ impl NodeContext {
         rolled_back.is_some_and(|incarnation| {
             incarnation == current.incarnation || current == MapVersion::default()
         })
-    }
-
-    /// Returns whether the catalog has a lease, so that its commits can be settled.
-    pub async fn has_catalog_lease(&self) -> Result<bool, MaintenanceError> {
-        if self.view.get_map().version == MapVersion::default() {
-            self.wait_for_current_map().await?;
-        }
-        Ok(has_catalog_lease(
-            self.view.get_map().membership.feature_level,
-        ))
     }
 }

@@ -28,7 +28,7 @@ impl ReleaseFence {
 /// The groups that the node still has to hand over to their owners.
 #[derive(Clone, Default)]
 pub struct GroupOffers {
-    /// Counts only the groups without a record that permits their release.
+    /// Counts only the groups that the node stores from before a restore.
     pub group_count: u32,
     pub live_bytes: Vec<(GroupId, u64)>,
 }

@@ -9,12 +9,12 @@ pub use store::HeadStore;
 use crate::context::NodeContext;
 use coravel_protocol::head::{
     HEAD_INTERVAL, Head, HeadAction, HeadReport, HeadRequest, LeaseEpoch, PLACEMENT_CHUNK_SIZE,
-    PlacementUpdate, Signed, has_catalog_lease,
+    PlacementUpdate, Signed,
 };
 use coravel_runtime::{CpuClass, run_blocking};
 use coravel_service::{ProblemKind, Readiness};
 use coravel_transport::{Stream, TransportError};
-use coravel_types::{CatalogHostId, CommitIndex, MapVersion};
+use coravel_types::{CatalogHostId, CommitIndex};
 use parking_lot::Mutex;
 use std::convert::Infallible;
 use std::io;
@@ -23,8 +23,6 @@ use std::time::Duration;
 use tokio::time::{Instant, error::Elapsed, sleep, timeout};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
-/// A leader of release 0.6.0 refuses the stream.
-const LEGACY_RETRY_DELAY: Duration = Duration::from_secs(20);
 /// Bounds one message, which can be a whole placement map.
 const MESSAGE_TIMEOUT: Duration = HEAD_INTERVAL.saturating_mul(20);
 /// After one to two times this delay with a leader that has no lease, the node searches for another
@@ -69,7 +67,6 @@ pub async fn exchange_heads(
     let catalog = context.view.get_catalog();
     let mut search_cursor = CatalogHostId(0);
     loop {
-        let incarnation = context.view.get_map().version.incarnation;
         match catalog.open_head_stream().await {
             Ok(stream) => {
                 let Err(error) = exchange.serve_stream(stream).await;
@@ -78,19 +75,7 @@ pub async fn exchange_heads(
                     search_cursor = catalog.redirect_leader_search(search_cursor);
                 }
             }
-            Err(error) => {
-                tracing::debug!(%error, "cannot open the stream of heads");
-                let mut maps = context.view.subscribe_map();
-                // A restored catalog refuses gateways until it has the nodes' reports.
-                let has_head = exchange.store.lock().get_record().head.is_some();
-                let retry_condition = maps.wait_for(|map| {
-                    has_head
-                        || map.version == MapVersion::default()
-                        || map.version.incarnation != incarnation
-                        || has_catalog_lease(map.membership.feature_level)
-                });
-                drop(timeout(LEGACY_RETRY_DELAY, retry_condition).await);
-            }
+            Err(error) => tracing::debug!(%error, "cannot open the stream of heads"),
         }
         sleep(RECONNECT_DELAY.mul_f32(rand::random_range(0.5..1.5))).await;
     }

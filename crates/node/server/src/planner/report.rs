@@ -1,16 +1,9 @@
 //! Tells the catalog what the node lacks above its watermarks.
 
 use super::Planner;
-use super::group::GroupState;
-use super::record::Schedule;
 use coravel_protocol::gaps::{EditBudget, GapRange, GroupGaps, MAX_RANGE_COUNT, apply_edits};
-use coravel_protocol::status::{
-    IncompleteGroup, MAX_MISSING_SEGMENT_COUNT, MovingGroup, NodeReport,
-};
-use coravel_types::{GroupId, SegmentId};
+use coravel_types::GroupId;
 use std::collections::BTreeMap;
-
-const MAX_LEGACY_FAILURE_COUNT: usize = 32;
 
 /// The leader's copy of the node's ranges. It lasts as long as one report stream.
 #[derive(Default)]
@@ -56,59 +49,4 @@ impl<Handle> Planner<Handle> {
         });
         groups.collect()
     }
-
-    /// Sets the fields that a leader of release 0.6.0 reads. It takes their absence as "nothing
-    /// is missing".
-    pub fn add_legacy_gaps(&self, report: &mut NodeReport) {
-        let mut remaining_count = MAX_MISSING_SEGMENT_COUNT;
-        for (&group, state) in &self.groups {
-            let last_lost_at = Some(state.last_lost_at).filter(|index| index.0 > 0);
-            if !state.role.is_owner {
-                let first_gap = state.record.list_gaps().next();
-                report.moving_groups.push(MovingGroup {
-                    group,
-                    epoch: state.role.epoch,
-                    listed_through: state.listed_through,
-                    complete_through: state.get_watermark(),
-                    lost_range: last_lost_at.map(|last| {
-                        let first = first_gap.map_or(last, |gap| gap.start.index);
-                        (first.min(state.listed_through.min(last)), last)
-                    }),
-                });
-            } else if !state.is_complete() {
-                let names = name_missing_segments(state, remaining_count);
-                remaining_count -= names.as_ref().map_or(0, Vec::len);
-                report.incomplete_groups.push(IncompleteGroup {
-                    group,
-                    listed_through: names.as_ref().map(|_| state.listed_through),
-                    missing_segments: names.unwrap_or_default(),
-                    last_lost_at,
-                });
-            }
-        }
-        let failures = self
-            .list_parked()
-            .filter(|(_, state)| state.is_unrecoverable());
-        for (segment, state) in failures.take(MAX_LEGACY_FAILURE_COUNT) {
-            report.unrecoverable_segments.push(segment);
-            report
-                .unattempted_segments
-                .extend((!state.has_source_failure).then_some(segment));
-        }
-    }
-}
-
-/// Returns `None` unless the IDs of all missing segments are known, and at most `max_count`.
-fn name_missing_segments(state: &GroupState, max_count: usize) -> Option<Vec<SegmentId>> {
-    if state.is_behind || state.record.get_size().count > max_count as u64 {
-        return None;
-    }
-    let names = state
-        .record
-        .list_gaps()
-        .map(|gap| match gap.state.schedule {
-            Schedule::Pending(segment) => Some(segment),
-            _ => None,
-        });
-    names.collect()
 }

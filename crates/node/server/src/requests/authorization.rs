@@ -22,7 +22,7 @@ pub async fn authorize_request(
             .map_err(deny_request)
     };
     match (request, caller) {
-        (NodeRequest::Probe | NodeRequest::IsSuperseded(_), _)
+        (NodeRequest::Probe, _)
         | (
             NodeRequest::Scrub
             | NodeRequest::Revoke(_)

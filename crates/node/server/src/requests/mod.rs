@@ -242,10 +242,6 @@ impl RequestServer {
                 let _permit = acquire_permit(&self.relays, caller)?;
                 Box::pin(revocation_age::receive_revocation_list(context, stream)).await
             }
-            NodeRequest::IsSuperseded(incarnation) => {
-                let superseded = context.view.get_endpoint().get_superseded_incarnations();
-                send_reply(stream, superseded.contains(&incarnation)).await
-            }
             NodeRequest::FindSlotGrant(operator) => {
                 send_reply(
                     stream,
@@ -310,7 +306,6 @@ fn get_kind_label(request: &NodeRequest) -> &'static str {
         NodeRequest::Scrub => "scrub",
         NodeRequest::Revoke(_) => "revoke",
         NodeRequest::RelayRevocations => "relay_revocations",
-        NodeRequest::IsSuperseded(_) => "is_superseded",
         NodeRequest::FindSlotGrant(_) => "find_slot_grant",
     }
 }

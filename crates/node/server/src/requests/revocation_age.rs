@@ -12,7 +12,7 @@ use coravel_protocol::revocation::{
     SignedRevocationList,
 };
 use coravel_transport::{Endpoint, Stream};
-use coravel_types::{FeatureLevel, Identity, tagged::decode_value};
+use coravel_types::{Identity, tagged::decode_value};
 use std::time::SystemTime;
 use tokio::time::{Instant, timeout};
 
@@ -22,9 +22,11 @@ pub fn check_revocation_age(context: &NodeContext, caller: Identity) -> Result<(
     let is_recent = |time: Instant| time.elapsed() <= max_age;
     let is_permitted = !matches!(caller, Identity::Gateway(_))
         || is_recent(context.view.get_last_update_time())
-        || context.revocation_relay_time.0.lock().is_some_and(is_recent)
-        // Gateways of 0.6.0 relay nothing.
-        || context.safety_record.get_max_feature_level() < FeatureLevel::TICKETS_AND_LEASES;
+        || context
+            .revocation_relay_time
+            .0
+            .lock()
+            .is_some_and(is_recent);
     if is_permitted {
         return Ok(());
     }

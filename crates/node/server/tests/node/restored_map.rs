@@ -30,15 +30,19 @@ async fn owner_in_a_restored_map_copies_the_group_from_every_node_that_stores_it
     for (node, projection) in &mut holders {
         node.start_process();
         let expected = [(GROUP, projection.blocks.len() as u64)];
-        node.wait_for_report("the offer", |report| report.offered_bytes == expected)
-            .await;
+        node.wait_for_report("the offer", |report| {
+            report.offered_group_count == 1 && report.offered_bytes == expected
+        })
+        .await;
     }
     owner.start_process();
     owner.wait_until_complete().await;
     for (node, projection) in &holders {
         owner.assert_stored(projection).await;
-        node.wait_for_report("the confirmation", |report| report.offered_bytes.is_empty())
-            .await;
+        node.wait_for_report("the confirmation", |report| {
+            report.offered_group_count == 0 && report.offered_bytes.is_empty()
+        })
+        .await;
         wait_until("the erasure", || !node.find_stored(projection).exists()).await;
     }
 }
@@ -58,7 +62,7 @@ async fn report_includes_a_released_group_until_its_owner_confirms_it() {
     let expected = [(GROUP, projection.blocks.len() as u64)];
     holder
         .wait_for_report("the released group", |report| {
-            report.offered_bytes == expected
+            report.offered_group_count == 0 && report.offered_bytes == expected
         })
         .await;
     owner.start_process();
