@@ -5,10 +5,10 @@ use super::names::PartyNames;
 use super::quota::format_quota;
 use crate::terminal::{format_bytes, format_seconds, print_diagnostic, print_line};
 use crate::timestamp::format_unix_seconds;
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::Args;
 use coravel_admin::Administrator;
-use coravel_protocol::events::{Action, EVENT_LOG_LEVEL, Event, EventKind};
+use coravel_protocol::events::{Action, Event, EventKind};
 use coravel_protocol::query::ListEvents;
 use coravel_runtime::read_wall_clock_ms;
 use coravel_types::{CommitIndex, Revocation};
@@ -32,12 +32,6 @@ impl EventArguments {
     pub async fn run_command(self) -> Result<()> {
         let administrator = self.party.create_administrator()?;
         let status = administrator.get_status().await?;
-        let level = status.processes.feature_level;
-        ensure!(
-            level >= EVENT_LOG_LEVEL,
-            "the event log needs feature level {EVENT_LOG_LEVEL}, and the cluster is at level \
-             {level} until `coravel upgrade finalize`"
-        );
         let mut names = PartyNames::from_status(&status);
         // The root key and its records may be offline.
         let hospitals = administrator

@@ -82,7 +82,7 @@ impl Administrator {
     /// Lists the releases from the oldest to the newest.
     pub async fn get_status(&self) -> Result<ClusterStatus, DeploymentError> {
         let mut status = self.catalog.get_status().await?;
-        // The leader, whatever its release, orders them as text, in which 0.10.0 precedes 0.6.0.
+        // The leader, whatever its release, orders them as text, in which 0.10.0 precedes 0.9.0.
         status.processes.releases.sort_by_key(|release| {
             let software = release.software.as_ref();
             software.map(|software| software.feature_levels.max)

@@ -19,7 +19,6 @@ use coravel_protocol::head::{
 use coravel_protocol::history::BranchPosition;
 use coravel_protocol::roster::{QuorumKind, Roster};
 use coravel_types::{ClusterMap, CommitIndex, MapVersion, NodeId};
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::{Mutex, Notify, mpsc, watch};
@@ -64,8 +63,6 @@ pub struct LeaderLease {
     /// The highest index for which a caller wants a head at once.
     urgent_index: watch::Sender<CommitIndex>,
     pub(super) wakeup: Notify,
-    /// The nodes that have reported as release 0.6.0, which stores no head.
-    legacy_nodes: parking_lot::Mutex<BTreeSet<NodeId>>,
 }
 
 impl Default for LeaderLease {
@@ -83,7 +80,6 @@ impl Default for LeaderLease {
             report_receiver: report_receiver.into(),
             urgent_index: Default::default(),
             wakeup: Notify::new(),
-            legacy_nodes: Default::default(),
         }
     }
 }
@@ -93,10 +89,6 @@ impl LeaderLease {
         // The receiver lives as long as `self`.
         let _ = self.report_sender.send(report).await;
         self.wakeup.notify_one();
-    }
-
-    pub fn record_legacy_node(&self, node: NodeId) {
-        self.legacy_nodes.lock().insert(node);
     }
 
     /// Returns what the monitor needs while the catalog has no lease.
@@ -276,9 +268,7 @@ impl LeaseLeader<'_> {
     }
 
     fn has_fence_quorum_reported(&self) -> bool {
-        let legacy_nodes = self.leadership.lease.legacy_nodes.lock();
-        let find_report =
-            |node, _| (self.tracker.has_report(node) || legacy_nodes.contains(&node)).then_some(());
+        let find_report = |node, _| self.tracker.has_report(node).then_some(());
         self.roster
             .1
             .find_quorum_value(QuorumKind::Fence, find_report)
@@ -359,9 +349,8 @@ impl LeaseLeader<'_> {
         record: &EpochRecord,
     ) -> Result<Arc<PublishedPlacement>, CatalogFailure> {
         let (map, rosters) = (state.map.clone(), record.rosters.clone());
-        let (allow_shared_hosts, previous) = (state.allow_shared_hosts, self.placement.clone());
-        let build_placement =
-            move || PublishedPlacement::new(map, rosters, allow_shared_hosts, previous.as_deref());
+        let allow_shared_hosts = state.allow_shared_hosts;
+        let build_placement = move || PublishedPlacement::new(map, rosters, allow_shared_hosts);
         let placement = coravel_runtime::run_blocking(build_placement).await;
         let placement = Arc::new(placement.map_err(build_unavailable)?);
         Ok(self.placement.insert(placement).clone())

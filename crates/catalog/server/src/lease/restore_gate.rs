@@ -1,7 +1,7 @@
 //! Keeps gateways from a restored catalog that has no epoch record, until the nodes have reported.
 //!
 //! Nothing in such a backup shows whether the earlier incarnation issued heads afterwards. Nodes are
-//! served meanwhile, because one of release 0.6.0 reports only once it has a map.
+//! served meanwhile, because they delete nothing before a head is settled.
 
 use super::holder::{update_lease, wait_for_lease_change};
 use crate::error::build_unavailable;
@@ -27,8 +27,8 @@ pub(super) fn open_gate(replica: &Replica) {
     update_lease(replica, |lease| lease.is_gate_open = true);
 }
 
-/// A gateway's upload lease shows that the gate was open before, or that release 0.6.0 has served
-/// this incarnation. So feature level 6 needs no command that records it.
+/// A gateway's upload lease shows that the gate was open before, or that an earlier release has
+/// served this incarnation. So no command needs to record it.
 pub(super) async fn recover_gate(replica: &Replica) -> Result<(), ReplicaError> {
     if is_gate_closed(replica) {
         let state = replica.state.clone();

@@ -19,9 +19,7 @@ use coravel_protocol::status::ClusterHints;
 use coravel_runtime::Priority;
 use coravel_transport::Stream;
 use coravel_types::tagged::encode_value;
-use coravel_types::{
-    CatalogHostId, ChangedKeys, ClusterMap, FeatureLevel, Identity, MapVersion, NodeMapFilter,
-};
+use coravel_types::{CatalogHostId, ChangedKeys, ClusterMap, Identity, MapVersion, NodeMapFilter};
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -112,10 +110,6 @@ impl PublishedMap {
             .rposition(|(base, ..)| Some(*base) == base_version)
     }
 
-    fn has_node_maps(&self) -> bool {
-        self.map.membership.feature_level >= FeatureLevel::VERSIONS_AND_NODE_MAPS
-    }
-
     /// Returns the update that brings a node map from `known_version` to this version.
     fn build_node_update(
         &self,
@@ -142,8 +136,6 @@ impl PublishedMap {
 /// What one stream has sent.
 struct Watcher {
     known_version: Option<MapVersion>,
-    /// Whether the caller is a node that has asked for a node map.
-    has_scope: bool,
     /// `None` while the stream carries the whole map.
     filter: Option<NodeMapFilter>,
 }
@@ -153,17 +145,14 @@ impl Watcher {
         caller: Identity,
         known_version: Option<MapVersion>,
         node_scope: Option<NodeScope>,
-        published: &PublishedMap,
     ) -> Self {
         match (caller, node_scope) {
-            (Identity::Node(node), Some(scope)) if published.has_node_maps() => Self {
+            (Identity::Node(node), Some(scope)) => Self {
                 known_version: scope.known_version,
-                has_scope: true,
                 filter: Some(NodeMapFilter::new(node, scope.groups.to_bounded())),
             },
-            (caller, scope) => Self {
+            _ => Self {
                 known_version,
-                has_scope: matches!(caller, Identity::Node(_)) && scope.is_some(),
                 filter: None,
             },
         }
@@ -301,7 +290,7 @@ pub async fn serve_watch(
     drop(timeout(SEND_TIMEOUT, is_current).await?);
     send_reply(stream, ()).await?;
     replica.metrics.map_watchers.inc();
-    let watcher = Watcher::new(stream.get_peer(), known_version, node_scope, &maps.borrow());
+    let watcher = Watcher::new(stream.get_peer(), known_version, node_scope);
     let result = push_updates(replica, stream, maps, watcher, permits).await;
     replica.metrics.map_watchers.dec();
     result
@@ -318,10 +307,6 @@ async fn push_updates(
     let (mut are_hints_due, mut next_hint_time) = (true, Instant::now());
     loop {
         let published = maps.borrow_and_update().clone();
-        // The node's next request names the groups that it stores by then.
-        if watcher.has_scope && watcher.filter.is_some() != published.has_node_maps() {
-            return Ok(());
-        }
         let result = watcher.advance_to(&published, permits);
         let node_count = published.map.nodes.len() as u32;
         drop(published);
@@ -333,7 +318,7 @@ async fn push_updates(
         };
         if are_hints_due {
             updates.push(hints.borrow_and_update().clone());
-            if watcher.has_scope {
+            if watcher.filter.is_some() {
                 next_hint_time = Instant::now() + HINT_PAUSE_PER_NODE * node_count;
             }
         }

@@ -55,9 +55,6 @@ async fn receive_reports(
             stream.receive_message(),
         )
         .await??;
-        if report.gaps.is_none() {
-            leadership.lease.record_legacy_node(node);
-        }
         let has_changed = disk_health.replace(report.disk_health) != Some(report.disk_health);
         let mut monitor = leadership.monitor.lock().await;
         if !monitor.is_current_stream(node, stream_id) {
