@@ -3,7 +3,6 @@
 import os
 import shutil
 from datetime import UTC, datetime, timedelta
-from pathlib import Path
 
 from cluster import BINARY, PREVIOUS_BINARY, expect_error, run_command, start_cluster, wait_until
 from lifecycle_rules import put_rules
@@ -61,9 +60,6 @@ def check_versions(s3, versions):
 
 
 def replace_operator(cluster, operator):
-    # The new operator runs the binary that the description names.
-    path = cluster.directory / "cluster.json"
-    path.write_text(path.read_text().replace(str(Path(PREVIOUS_BINARY).resolve()), BINARY))
     run_command(BINARY, "dev", "add-operator", "--dir", cluster.directory, "--name", "new", "--nodes", 1)
     [node] = cluster.list_processes(operator=operator)
     cluster.stop_process(node)

@@ -50,6 +50,15 @@ pub struct ClusterDirectory {
     dir: PathBuf,
 }
 
+impl ClusterDirectory {
+    /// New processes run this executable. The one that started the cluster may be gone or too old.
+    fn open_for_new_processes(&self) -> Result<DevCluster> {
+        let mut cluster = DevCluster::open(&self.dir)?;
+        cluster.set_binary(&[""; 0], &build_cluster_options()?.binary)?;
+        Ok(cluster)
+    }
+}
+
 #[derive(Args)]
 pub struct UpArguments {
     #[command(flatten)]
@@ -92,7 +101,7 @@ impl DevCommand {
                 name,
                 nodes,
             } => {
-                let mut cluster = DevCluster::open(&cluster.dir)?;
+                let mut cluster = cluster.open_for_new_processes()?;
                 run_until_interrupted(async { Ok(cluster.add_operator(&name, nodes).await?) })
                     .await?;
                 warn_of_scheduling_groups(&cluster)?;
@@ -100,7 +109,7 @@ impl DevCommand {
                 format!("Operator {name} is up and has no slot.")
             }
             Self::AddNode { cluster, operator } => {
-                let mut cluster = DevCluster::open(&cluster.dir)?;
+                let mut cluster = cluster.open_for_new_processes()?;
                 let name =
                     run_until_interrupted(async { Ok(cluster.add_node(&operator).await?) }).await?;
                 warn_of_scheduling_groups(&cluster)?;
