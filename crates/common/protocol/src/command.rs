@@ -751,6 +751,13 @@ pub enum Refusal {
     #[error("the bucket has versioning, Object Lock or another configuration")]
     #[n(320)]
     BucketConfigured,
+    /// From feature level 10. The mutation can be sent again after `delay_ms`.
+    #[error("the key's latest version has the last date of the current second")]
+    #[n(540)]
+    DatesExhausted {
+        #[n(0)]
+        delay_ms: u64,
+    },
 }
 
 impl Refusal {

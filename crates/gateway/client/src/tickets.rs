@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Far below `TICKET_TIMEOUT`, because the ticket is not renewed meanwhile.
 const FENCE_SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -222,7 +222,8 @@ impl RequestTicket {
     }
 
     /// Sends `operation`, whose keys are plain, under a new request ID. If its bucket has been
-    /// replaced by one of another form, the ticket covers other keys, and counts as stale.
+    /// replaced by one of another form, the ticket covers other keys, and counts as stale. So does
+    /// one whose mutation must wait for the next second, because later tickets pass it meanwhile.
     pub async fn commit_operation(
         &self,
         client: &Client,
@@ -233,6 +234,10 @@ impl RequestTicket {
         match (self.send_operation(client, lease, operation).await, bucket) {
             (Err(CatalogError::Refused(Refusal::WrongKeyForm)), Some(bucket)) => {
                 client.0.translator.fetch_form(&bucket).await?;
+                Err(Refusal::StaleTicket.into())
+            }
+            (Err(CatalogError::Refused(Refusal::DatesExhausted { delay_ms })), _) => {
+                sleep(Duration::from_millis(delay_ms)).await;
                 Err(Refusal::StaleTicket.into())
             }
             (result, _) => result,

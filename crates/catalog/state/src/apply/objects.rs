@@ -256,7 +256,7 @@ impl ApplyTransaction {
             }
             current => current,
         };
-        Ok(KeyChange {
+        let change = KeyChange {
             bucket,
             key,
             kept_tags_start: tags_start.filter(|_| keeps_tags),
@@ -270,7 +270,9 @@ impl ApplyTransaction {
             keeps_shared_null_dates: rules.keeps_shared_null_dates,
             is_overtaken,
             last_times: last_times.filter(|_| rules.compares_version_dates),
-        })
+        };
+        change.check_unused_date(request)?;
+        Ok(change)
     }
 
     /// Makes `version`, which may be a delete marker, the latest version of the key of `change`.

@@ -69,7 +69,7 @@ pub(super) struct ApplyRules {
     pub keeps_dead_rows_of_expired_leases: bool,
     /// A discarded part whose completion may be lost has `SegmentRecord::Unknown`.
     pub marks_unknown_parts: bool,
-    /// In a bucket with versioning, a version is dated a millisecond or more after its predecessor.
+    /// In a bucket with versioning, a version is dated two milliseconds or more after its predecessor.
     pub separates_version_dates: bool,
     /// A null version that becomes current again still reports that the date of its write is shared.
     pub keeps_shared_null_dates: bool,

@@ -8,10 +8,13 @@ use crate::error::StateResult;
 use crate::keys::Key;
 use crate::query::ambiguous_dates::{HTTP_DATE_RESOLUTION_MS, LOSS_BOUNDS_ROW, LossBounds};
 use crate::records::{BucketRecord, ObjectRecord, VersionTimes};
+use coravel_protocol::command::Refusal;
 use coravel_types::ManifestSummary;
 
 /// The documented limit of a day. A version that is dated further ahead does not date its successors.
 pub const MAX_CLOCK_SKEW_MS: u64 = 86_400_000;
+/// A listing dates an undone delete marker a millisecond before a version, so that date stays unused.
+const VERSION_SPACING_MS: u64 = 2;
 
 impl Request {
     /// Returns `summary` with the latest of its sealed date, the leader's date and that of `last`.
@@ -35,17 +38,30 @@ impl Request {
 }
 
 impl KeyChange<'_> {
+    /// Refuses a change whose version would be the first with a date in a future second. That bounds
+    /// a busy key's lead over the date clock.
+    pub fn check_unused_date(&self, request: &Request) -> Result<(), Refusal> {
+        let delay_ms = HTTP_DATE_RESOLUTION_MS - request.proposed_unix_ms % HTTP_DATE_RESOLUTION_MS;
+        let end_unix_ms = request.proposed_unix_ms.saturating_add(delay_ms);
+        let last_dates = end_unix_ms - VERSION_SPACING_MS..end_unix_ms;
+        if self
+            .latest_unix_ms
+            .is_some_and(|unix_ms| last_dates.contains(&unix_ms))
+        {
+            return Err(Refusal::DatesExhausted { delay_ms });
+        }
+        Ok(())
+    }
+
     /// Returns `summary` with the date of the key's next version. Clients tell versions apart by their
-    /// milliseconds. The second never advances for that, so a busy key is not dated in the future.
+    /// milliseconds.
     pub fn date_version(&self, request: &Request, summary: &ManifestSummary) -> ManifestSummary {
         let mut summary = request.date_summary(summary, self.last_times);
-        let date_unix_ms = summary.get_date_unix_ms();
-        let last_unix_ms =
-            date_unix_ms - date_unix_ms % HTTP_DATE_RESOLUTION_MS + (HTTP_DATE_RESOLUTION_MS - 1);
-        if let Some(latest_unix_ms) = self.latest_unix_ms
-            && (date_unix_ms..=last_unix_ms).contains(&latest_unix_ms)
+        let max_unix_ms = request.proposed_unix_ms.saturating_add(MAX_CLOCK_SKEW_MS);
+        if let Some(latest_unix_ms) = self.latest_unix_ms.filter(|&unix_ms| unix_ms < max_unix_ms)
+            && let next_unix_ms = latest_unix_ms + VERSION_SPACING_MS
+            && next_unix_ms > summary.get_date_unix_ms()
         {
-            let next_unix_ms = last_unix_ms.min(latest_unix_ms + 1);
             summary.date_offset_ms = Some(next_unix_ms - summary.modified_unix_ms);
         }
         summary

@@ -341,18 +341,26 @@ fn versions_of_one_millisecond_get_distinct_dates_within_their_second() {
     let mut catalog = VersionHarness::with_level(FeatureLevel::GUARDED_ERASURE);
     catalog.set_versioning(true).unwrap();
     let second_unix_ms = catalog.date_unix_ms.next_multiple_of(1000);
-    for index in 0..5 {
-        catalog.date_unix_ms = second_unix_ms + 995;
-        if index % 2 == 0 {
-            catalog.put_version("a");
+    let mut change_key = |index: u32, date_ms: u64| {
+        catalog.date_unix_ms = second_unix_ms + date_ms - 1;
+        if index.is_multiple_of(2) {
+            catalog.put_locked("a", None).map(drop)
         } else {
             let deletion = build_delete("a", Precondition::None);
-            catalog.apply_operation(deletion).unwrap();
+            catalog.apply_operation(deletion).map(drop)
         }
+    };
+    (0..4).for_each(|index| change_key(index, 992).unwrap());
+    for index in 0..2 {
+        let refusal = Refusal::DatesExhausted { delay_ms: 8 };
+        assert_eq!(change_key(index, 992), Err(refusal));
     }
+    // The date clock has stepped back, so a wait for the key's second could last a day.
+    change_key(0, 1999).unwrap();
+    change_key(1, 500).unwrap();
     let entries = catalog.list_all_versions(10).into_iter();
     let dates = entries.map(|entry| entry.summary.get_date_unix_ms() - second_unix_ms);
-    assert_eq!(Vec::from_iter(dates), [999, 999, 998, 997, 996]);
+    assert_eq!(Vec::from_iter(dates), [2001, 1999, 998, 996, 994, 992]);
 }
 
 #[test]
