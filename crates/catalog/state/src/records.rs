@@ -123,6 +123,19 @@ pub struct LeaseRecord {
     pub gateway: GatewayId,
 }
 
+/// A `LeaseRecord` with the field that only `LEASES` stores.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub(crate) struct LeaseRow {
+    #[n(0)]
+    pub id: LeaseId,
+    #[n(1)]
+    pub gateway: GatewayId,
+    /// Set from feature level 10 when a dead row of the lease is trimmed. The lease had ended without a
+    /// possible loss, so its segments without a row stay dead after a restore or a rollback.
+    #[n(2)]
+    pub has_trimmed_rows: Option<bool>,
+}
+
 #[derive(Clone, Copy, Debug, Encode, Decode)]
 pub struct OpenLease {
     #[n(0)]

@@ -7,7 +7,7 @@ use crate::branches::Branches;
 use crate::error::{StateError, StateResult};
 use crate::keys::Key;
 use crate::machine::StateMachine;
-use crate::records::{Header, LeaseNumber, LeaseRecord};
+use crate::records::{Header, LeaseNumber, LeaseRecord, LeaseRow};
 use crate::tables::{LEASES, MARKERS, META, OPEN_LEASES, Table, Tables};
 use crate::validation::check_not_revoked;
 use crate::view::CachedState;
@@ -20,6 +20,7 @@ use std::ops::Range;
 pub(crate) const ROLLBACKS_ROW: (Table<GatewayIndexes>, u8) = (META.with_value_type(), 7);
 /// The index of each gateway's last `InternalCommand::ConfirmHistory`.
 pub(crate) const CONFIRMATIONS_ROW: (Table<GatewayIndexes>, u8) = (META.with_value_type(), 46);
+pub(crate) const LEASE_ROWS: Table<LeaseRow> = LEASES.with_value_type();
 /// From this level the catalog records complete reports, and an erasure reaches what awaits one.
 pub(crate) const CONFIRMATION_LEVEL: FeatureLevel = FeatureLevel::GUARDED_ERASURE;
 
@@ -157,7 +158,11 @@ impl Tables {
             Some(PossibleLoss::UnconfirmedElection) if !records_confirmations(state) => {
                 Verdict::Retained
             }
-            Some(_) => Verdict::Unknown,
+            Some(_) => {
+                let row = self.get_required(LEASE_ROWS, &Key::from_integer(number.0))?;
+                row.has_trimmed_rows
+                    .map_or(Verdict::Unknown, |_| Verdict::Dead)
+            }
             None if self.get(MARKERS, &marker_key)?.is_some() => Verdict::Retained,
             None => Verdict::Dead,
         })

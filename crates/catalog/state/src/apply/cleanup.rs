@@ -3,8 +3,8 @@
 use super::ApplyTransaction;
 use crate::error::StateResult;
 use crate::keys::Key;
-use crate::records::{IndexRecord, SegmentKey, SegmentRecord};
-use crate::rollbacks::PossibleLoss;
+use crate::records::{IndexRecord, LeaseNumber, SegmentKey, SegmentRecord};
+use crate::rollbacks::{LEASE_ROWS, PossibleLoss};
 use crate::tables::*;
 use coravel_protocol::query::Verdict;
 use coravel_types::{CommitIndex, HospitalId};
@@ -174,12 +174,24 @@ impl ApplyTransaction {
                 rules.keeps_dead_rows_after_lost_commits
                     && self.may_have_lost_completion(segment.lease)?
             };
+            if !is_row_kept && rules.flags_trimmed_leases {
+                self.flag_trimmed_lease(segment.lease)?;
+            }
             let tables = &mut self.tables;
             tables.remove(DEAD_QUEUE, &entry.queue_key)?;
             if !is_row_kept {
                 tables.remove(SEGMENTS, &entry.target_key)?;
             }
             tables.remove(GROUP_INDEX, &Key::for_index_entry(entry.value, segment))?;
+        }
+        Ok(())
+    }
+
+    fn flag_trimmed_lease(&mut self, number: LeaseNumber) -> StateResult<()> {
+        let key = Key::from_integer(number.0);
+        let mut row = self.tables.get_required(LEASE_ROWS, &key)?;
+        if row.has_trimmed_rows.replace(true).is_none() {
+            self.tables.insert(LEASE_ROWS, &key, &row)?;
         }
         Ok(())
     }

@@ -67,6 +67,8 @@ pub(super) struct ApplyRules {
     pub dates_expired_leases: bool,
     /// The row of a dead segment is trimmed only if the segment is dead without it.
     pub keeps_dead_rows_of_expired_leases: bool,
+    /// The trimming of a dead row sets `LeaseRow::has_trimmed_rows`.
+    pub flags_trimmed_leases: bool,
     /// A discarded part whose completion may be lost has `SegmentRecord::Unknown`.
     pub marks_unknown_parts: bool,
     /// In a bucket with versioning, a version is dated two milliseconds or more after its predecessor.
@@ -129,6 +131,7 @@ impl ApplyRules {
             fixes_maintenance_offset: level >= FeatureLevel::GUARDED_ERASURE,
             dates_expired_leases: level >= FeatureLevel::GUARDED_ERASURE,
             keeps_dead_rows_of_expired_leases: level >= FeatureLevel::GUARDED_ERASURE,
+            flags_trimmed_leases: level >= FeatureLevel::GUARDED_ERASURE,
             marks_unknown_parts: level >= FeatureLevel::GUARDED_ERASURE,
             separates_version_dates: level >= FeatureLevel::GUARDED_ERASURE,
             keeps_shared_null_dates: level >= FeatureLevel::GUARDED_ERASURE,

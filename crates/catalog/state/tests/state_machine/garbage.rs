@@ -2,6 +2,7 @@
 
 use crate::fixture::*;
 use crate::harness::*;
+use crate::version_harness::VersionHarness;
 use coravel_catalog_state::{Durability, InternalCommand};
 use coravel_protocol::command::*;
 use coravel_protocol::query::*;
@@ -77,13 +78,28 @@ fn deleted_segment_from_before_a_restore_or_rollback_stays_dead() {
 }
 
 #[test]
-#[should_panic = "known issue"]
-fn segment_that_was_trimmed_before_a_restore_stays_dead() {
-    let mut harness = Harness::with_level(FeatureLevel::STRICT_RESTORE);
-    let segment = get_first_segment(&harness.put_object("a"));
-    delete_and_trim_object(&mut harness, "a");
-    harness.restore_backup(&harness.export_snapshot(), 7);
-    assert_eq!(harness.get_verdict(segment), Verdict::Dead, "known issue");
+fn segment_that_was_trimmed_before_a_restore_or_rollback_stays_dead() {
+    for is_restored in [true, false] {
+        let mut catalog = VersionHarness::with_level(FeatureLevel::GUARDED_ERASURE);
+        let [trimmed, live] = ["a", "b"].map(|key| catalog.put_segments(key, 1)[0]);
+        catalog.delete_key("a");
+        let harness = &mut catalog.harness;
+        harness.end_grace_periods(u64::MAX);
+        harness.rotate_lease();
+        harness.trim_tables();
+        assert!(!harness.list_index(10).contains(&IndexEntry::Dead(trimmed)));
+        let lost = get_first_segment(&harness.build_object(&[0]));
+        if is_restored {
+            harness.restore_backup(&harness.export_snapshot(), 7);
+        } else {
+            let report = InternalCommand::RecordRollback(GATEWAY);
+            harness.apply_internal(report).unwrap();
+            harness.rotate_lease();
+        }
+        assert_eq!(harness.get_verdict(trimmed), Verdict::Dead);
+        assert_eq!(harness.get_verdict(lost), Verdict::Unknown);
+        assert!(matches!(harness.get_verdict(live), Verdict::Live(_)));
+    }
 }
 
 fn delete_and_trim_object(harness: &mut Harness, key: &str) {
