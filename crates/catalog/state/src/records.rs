@@ -266,6 +266,9 @@ pub(crate) struct ObjectRecord {
     /// the date clock. No lifecycle age starts before it. `None` below feature level 10.
     #[n(15)]
     pub gateway_unix_ms: Option<u64>,
+    /// The bytes that a delete marker adds to its hospital's usage. `None` below feature level 10.
+    #[n(16)]
+    pub marker_charge: Option<u32>,
 }
 
 /// What a version needs in a bucket with `BucketVersioning`.
@@ -336,6 +339,7 @@ impl ObjectRecord {
             is_date_shared: None,
             fields: None,
             gateway_unix_ms: None,
+            marker_charge: None,
         }
     }
 

@@ -72,12 +72,10 @@ impl ApplyTransaction {
             let locked_keys = skip_locked_keys(deletions, &mut outcomes);
             keys.retain(|key, _| !locked_keys.contains(key));
         }
-        let removes_version =
-            |key: &KeyDeletions| key.removes_latest || !key.noncurrent_versions.is_empty();
-        if !keys.values().any(removes_version) {
-            let deleted_keys = keys.values().filter(|key| key.deletes_key);
-            self.check_marker_quota(request, deleted_keys.flat_map(|key| &key.change))?;
-        }
+        let marked_keys = keys
+            .values()
+            .filter(|key| key.deletes_key && !key.removes_latest);
+        self.check_marker_quota(request, marked_keys.flat_map(|key| &key.change))?;
         for (key, accepted) in keys {
             self.apply_deletions(request, &bucket, key, accepted)?;
         }

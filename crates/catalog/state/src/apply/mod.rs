@@ -69,6 +69,8 @@ pub(crate) struct ApplyTransaction {
     removal_count: u32,
     /// What `finish_command` must add to the hospitals' usage.
     usage_changes: usage::UsageChanges,
+    /// The charges of the delete markers that the current mutation has added, less those removed.
+    marker_bytes_change: i64,
 }
 
 /// A mutation whose lease is open and belongs to its caller.
@@ -94,6 +96,7 @@ impl ApplyTransaction {
             superseded_count: 0,
             removal_count: 0,
             usage_changes: Default::default(),
+            marker_bytes_change: 0,
         }
     }
 
@@ -243,7 +246,9 @@ impl ApplyTransaction {
                 .filter(|_| rules.uses_leader_wall_clock)
                 .unwrap_or(self.unix_ms),
         };
-        let outcome = self.apply_checked_operation(&request, mutation)?;
+        let outcome = self.apply_checked_operation(&request, mutation);
+        self.count_changed_markers(lease_number);
+        let outcome = outcome?;
         self.record_added_lock(gateway.hospital, &mutation.operation)?;
         if request.get_ticket_time().is_none() {
             return Ok(MutationRecord::default());

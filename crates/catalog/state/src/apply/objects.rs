@@ -1,6 +1,7 @@
 //! Writes and deletions of objects, and changes of their tags.
 
 use super::signed_dates::{KeyDates, StoredDates};
+use super::usage::compute_marker_charge;
 use super::{ApplyTransaction, Request};
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
@@ -40,6 +41,8 @@ pub(super) struct KeyChange<'a> {
     pub latest_unix_ms: Option<u64>,
     /// As in `ApplyRules`.
     pub keeps_shared_null_dates: bool,
+    /// What a delete marker of the key adds to the usage. `None` if it adds no row, or is not counted.
+    pub marker_charge: Option<u32>,
     /// The stamp of the tags that a replacement under `Unmodified` carries over.
     kept_tags_start: Option<CommitIndex>,
     dates: KeyDates,
@@ -268,6 +271,8 @@ impl ApplyTransaction {
             latest,
             discards_latest: false,
             keeps_shared_null_dates: rules.keeps_shared_null_dates,
+            marker_charge: (bucket.versioning.is_some() && rules.checks_quota_of_markers)
+                .then(|| compute_marker_charge(key)),
             is_overtaken,
             last_times: last_times.filter(|_| rules.compares_version_dates),
         };

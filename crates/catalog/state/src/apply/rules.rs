@@ -81,7 +81,7 @@ pub(super) struct ApplyRules {
     pub records_shared_seconds: bool,
     /// A request that its signer signed before a bucket's deletion stays out of the successor.
     pub orders_bucket_successors: bool,
-    /// A deletion that only adds delete markers to keys without an object needs room in the quota.
+    /// A delete marker counts in the usage, and needs room in the quota unless its key has an object.
     pub checks_quota_of_markers: bool,
     /// The first command of each quarter of an hour stores its index and time.
     pub samples_commit_times: bool,

@@ -19,6 +19,8 @@ use std::collections::BTreeMap;
 const SCAN_BATCH_SIZE: usize = 2048;
 /// The projections that decode a segment.
 const DATA_PROJECTION_COUNT: u64 = 4;
+/// About what a delete marker's rows take in the catalog, beside its key.
+const MARKER_OVERHEAD_BYTES: u32 = 512;
 
 /// What the current command adds to `stored_bytes` and to `grace_period_bytes`.
 #[derive(Default)]
@@ -32,6 +34,10 @@ pub(super) type UsageChanges = BTreeMap<LeaseNumber, UsageChange>;
 /// Uses the geometry, because only that determines what the nodes store.
 pub(super) fn compute_charge(geometry: Geometry) -> u64 {
     DATA_PROJECTION_COUNT * geometry.get_projection_size(SHORTEST_SLOT) as u64
+}
+
+pub(super) fn compute_marker_charge(key: &str) -> u32 {
+    MARKER_OVERHEAD_BYTES + key.len() as u32
 }
 
 impl Tables {
@@ -62,27 +68,30 @@ impl ApplyTransaction {
             .insert(USAGE, &Key::from_integer(hospital.0), &usage)
     }
 
-    /// Refuses the `deletions` of keys if they delete no object, and their markers exceed the quota.
-    /// A hospital at its quota could otherwise add rows without limit.
+    /// Refuses the `deletions` of keys if the markers of those without an object exceed the quota. The
+    /// objects bound the number of the other markers.
     pub(super) fn check_marker_quota<'a>(
         &self,
         request: &Request,
         deletions: impl Iterator<Item = &'a KeyChange<'a>>,
     ) -> RequestResult<()> {
-        let mut marker_bytes = 0;
-        for deletion in deletions {
-            let has_object =
-                (deletion.latest.as_ref()).is_some_and(ObjectRecord::is_current_object);
-            if has_object || deletion.bucket.versioning.is_none() {
-                return Ok(());
-            }
-            marker_bytes += deletion.key.len() as u64;
-        }
-        if marker_bytes > 0 && self.get_rules().checks_quota_of_markers {
+        let marker_bytes: u64 = deletions
+            .filter(|change| !(change.latest.as_ref()).is_some_and(ObjectRecord::is_current_object))
+            .filter_map(|change| change.marker_charge.map(u64::from))
+            .sum();
+        if marker_bytes > 0 {
             let usage = self.tables.get_usage(request.hospital)?;
             usage.check_quota(marker_bytes)?;
         }
         Ok(())
+    }
+
+    /// Ends every mutation of `lease`.
+    pub(super) fn count_changed_markers(&mut self, lease: LeaseNumber) {
+        let size_bytes = std::mem::take(&mut self.marker_bytes_change);
+        if size_bytes != 0 {
+            self.usage_changes.entry(lease).or_default().stored_bytes += size_bytes;
+        }
     }
 
     /// Returns `None` if the scan has not passed `segment`.

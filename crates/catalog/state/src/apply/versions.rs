@@ -84,6 +84,7 @@ impl KeyChange<'_> {
         let summary = self.date_version(request, &summary);
         Some(ObjectRecord {
             fields: self.build_version_fields(request, &summary),
+            marker_charge: self.marker_charge,
             ..ObjectRecord::new(summary, self.order, CommitIndex(0), Vec::new())
         })
     }
@@ -186,6 +187,7 @@ impl ApplyTransaction {
             }
             &VersionChange::AddDeleteMarker { expected_position } => {
                 let change = self.check_key_restore(request, bucket, key, expected_position)?;
+                self.check_marker_quota(request, std::iter::once(&change))?;
                 return Ok(self.delete_key(request, change)?);
             }
         }
@@ -347,7 +349,7 @@ impl ApplyTransaction {
         record: &ObjectRecord,
     ) -> StateResult<()> {
         self.insert_version_position(bucket, key, record)?;
-        self.count_noncurrent_version(record, 1);
+        self.count_version_row(record, 1);
         self.update_version_row(bucket, key, record)
     }
 
@@ -361,7 +363,7 @@ impl ApplyTransaction {
         if let Some(position_key) = build_position_key(bucket, key, record) {
             self.tables.remove(VERSION_POSITIONS, &position_key)?;
         }
-        self.count_noncurrent_version(record, -1);
+        self.count_version_row(record, -1);
         let (table, row_key) = record.locate_row(bucket.number, key);
         self.tables.remove(table, &row_key)
     }
@@ -382,7 +384,8 @@ impl ApplyTransaction {
         Ok(!self.tables.list_rows(VERSIONS, &prefix, 1)?.is_empty())
     }
 
-    fn count_noncurrent_version(&mut self, record: &ObjectRecord, difference: i64) {
+    fn count_version_row(&mut self, record: &ObjectRecord, difference: i64) {
+        self.marker_bytes_change += difference * i64::from(record.marker_charge.unwrap_or(0));
         if !record.is_delete_marker() {
             let count = &mut self.state.header.noncurrent_version_count;
             *count = Some(count.unwrap_or(0).strict_add_signed(difference));

@@ -181,7 +181,8 @@ define_frozen! {
         date_before_tags: None,
         is_date_shared: None,
         fields: None,
-        gateway_unix_ms: None
+        gateway_unix_ms: None,
+        marker_charge: None
     }
 
     struct UploadRecord => live::UploadRecord {

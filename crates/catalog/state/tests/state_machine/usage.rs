@@ -76,15 +76,13 @@ fn hospital_at_its_quota_deletes_objects_but_adds_no_marker_to_an_absent_key() {
         let mark_keys =
             |keys: &[&str]| Vec::from_iter(keys.iter().map(|key| build_deletion(key, None)));
         catalog.delete_versions(mark_keys(&["a"])).unwrap();
-        catalog
-            .delete_versions(mark_keys(&["absent", "b"]))
-            .unwrap();
         let removal = vec![
             build_deletion("absent", None),
             build_deletion("c", Some(third)),
         ];
-        catalog.delete_versions(removal).unwrap();
         let outcomes = [
+            catalog.delete_versions(mark_keys(&["absent", "b"])),
+            catalog.delete_versions(removal),
             catalog.delete_versions(mark_keys(&["a", "other"])),
             catalog.apply_operation(Operation::DeleteObjects {
                 bucket: build_name("").bucket,
@@ -97,6 +95,32 @@ fn hospital_at_its_quota_deletes_objects_but_adds_no_marker_to_an_absent_key() {
             assert_eq!((exceeds_quota, outcome.is_ok()), (is_refused, !is_refused));
         }
     }
+}
+
+#[test]
+fn delete_markers_use_the_quota_until_they_are_removed() {
+    const CHARGE: u64 = 513;
+    let mut catalog = VersionHarness::with_level(FeatureLevel::LIFECYCLE_AND_ERASURE);
+    catalog.set_versioning(true).unwrap();
+    set_quota(&catalog, Identity::Admin, 3 * CHARGE).unwrap();
+    let add_marker = |catalog: &mut VersionHarness| {
+        let outcome = catalog.apply_operation(build_delete("a", Precondition::None));
+        outcome.map(|outcome| outcome.name.unwrap())
+    };
+    let uncounted = add_marker(&mut catalog).unwrap();
+    catalog.raise_level(FeatureLevel::GUARDED_ERASURE);
+    let [first, second, third] = [(); 3].map(|()| add_marker(&mut catalog).unwrap());
+    let outcome = add_marker(&mut catalog);
+    assert!(matches!(outcome, Err(Refusal::QuotaExceeded { .. })));
+    for (name, marker_count) in [(third, 2), (first, 1), (uncounted, 1), (second, 0)] {
+        catalog.remove_version(name, false).unwrap();
+        assert_eq!(get_usage(&catalog), (marker_count * CHARGE, 0));
+    }
+    catalog.set_versioning(false).unwrap();
+    for _ in 0..5 {
+        add_marker(&mut catalog).unwrap();
+    }
+    assert_eq!(get_usage(&catalog), (CHARGE, 0));
 }
 
 #[test]
