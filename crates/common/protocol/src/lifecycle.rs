@@ -44,6 +44,10 @@ pub struct Expiry {
     /// On the date clock.
     #[n(3)]
     pub due_unix_ms: u64,
+    /// The key's newest noncurrent versions, for all its entries in the command. The catalog's own
+    /// search for them can end among the key's delete markers. Ignored below feature level 10.
+    #[n(4)]
+    pub retained_versions: Option<Vec<VersionName>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

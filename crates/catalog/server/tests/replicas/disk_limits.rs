@@ -98,6 +98,7 @@ async fn full_majority_refuses_new_delete_markers_and_decides_expiries() {
             target: ExpiryTarget::Upload(UploadId([1; 16])),
             start_unix_ms: 0,
             due_unix_ms: 0,
+            retained_versions: None,
         }],
     }));
     // The state machine's refusal, because the bucket has no rules.

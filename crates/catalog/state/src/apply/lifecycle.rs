@@ -10,6 +10,7 @@ use coravel_protocol::lifecycle::{Expiry, ExpiryTarget, MAX_RETAINED_VERSION_COU
 use coravel_protocol::ticket::TicketTime;
 use coravel_protocol::versions::{Deletion, DeletionOutcome, VersionOutcome};
 use coravel_types::{CommitIndex, UploadId};
+use std::collections::BTreeSet;
 
 /// Bounds the search for a key's newest noncurrent versions among its delete markers.
 const MAX_SCANNED_VERSION_COUNT: usize = 1000;
@@ -60,13 +61,13 @@ impl ApplyTransaction {
     ) -> StateResult<Vec<DeletionOutcome>> {
         let mut outcomes = vec![DeletionOutcome::PreconditionFailed; expiries.len()];
         let (mut indexes, mut deletions) = (Vec::new(), Vec::new());
-        let mut newest_positions = None;
+        let newest_positions = self.list_newest_positions(bucket, expiries)?;
         for (index, expiry) in expiries.iter().enumerate() {
             if let ExpiryTarget::Upload(upload) = expiry.target {
                 outcomes[index] =
                     self.expire_upload(request, bucket_name, bucket, expiry, upload)?;
             } else if let Some(deletion) =
-                self.build_deletion(request, bucket, expiry, &mut newest_positions)?
+                self.build_deletion(request, bucket, expiry, &newest_positions)?
             {
                 indexes.push(index);
                 deletions.push(deletion);
@@ -81,14 +82,13 @@ impl ApplyTransaction {
         Ok(outcomes)
     }
 
-    /// Returns `None` unless the version is due, and as `expiry` describes it. `newest_positions` caches
-    /// `list_newest_positions`.
+    /// Returns `None` unless the version is due, and as `expiry` describes it.
     fn build_deletion(
         &self,
         request: &Request,
         bucket: &BucketRecord,
         expiry: &Expiry,
-        newest_positions: &mut Option<Vec<TicketTime>>,
+        newest_positions: &BTreeSet<TicketTime>,
     ) -> StateResult<Option<Deletion>> {
         let (ExpiryTarget::Current(version)
         | ExpiryTarget::Noncurrent { version, .. }
@@ -110,10 +110,7 @@ impl ApplyTransaction {
         let date_unix_ms = Some(record.summary.get_date_unix_ms());
         let (has_role, start_unix_ms, removed) = match expiry.target {
             ExpiryTarget::Noncurrent { retained_count, .. } => {
-                if retained_count > 0 && newest_positions.is_none() {
-                    *newest_positions = Some(self.list_newest_positions(bucket, key)?);
-                }
-                let positions = newest_positions.iter().flatten();
+                let positions = newest_positions.iter();
                 let newer_count = positions.filter(|&&newer| newer > fields.position).count();
                 let has_role = !fields.is_latest && newer_count >= retained_count as usize;
                 (has_role, fields.history.get_last_end(), Some(version.name))
@@ -138,24 +135,48 @@ impl ApplyTransaction {
         }))
     }
 
-    /// Returns the positions of the newest noncurrent versions of `key` that are not delete markers.
+    /// Returns the positions of the newest noncurrent versions that are not delete markers, if one of
+    /// `expiries` retains any. They have one key.
     fn list_newest_positions(
         &self,
         bucket: &BucketRecord,
-        key: &str,
-    ) -> StateResult<Vec<TicketTime>> {
+        expiries: &[Expiry],
+    ) -> StateResult<BTreeSet<TicketTime>> {
+        let retains_versions = |expiry: &&Expiry| {
+            matches!(
+                expiry.target,
+                ExpiryTarget::Noncurrent {
+                    retained_count: 1..,
+                    ..
+                }
+            )
+        };
+        let Some(Expiry { key, .. }) = expiries.iter().find(retains_versions) else {
+            return Ok(BTreeSet::new());
+        };
         let prefix = Key::for_object(bucket.number, key);
         let rows = self
             .tables
             .scan_range(VERSIONS, &prefix, &prefix.to_prefix_end())?;
-        rows.take(MAX_SCANNED_VERSION_COUNT)
+        let max_count = MAX_RETAINED_VERSION_COUNT as usize;
+        let mut positions = rows
+            .take(MAX_SCANNED_VERSION_COUNT)
             .filter(|row| {
                 !row.as_ref()
                     .is_ok_and(|(_, record)| record.is_delete_marker())
             })
-            .take(MAX_RETAINED_VERSION_COUNT as usize)
+            .take(max_count)
             .map(|row| Ok(row?.1.get_position()))
-            .collect()
+            .collect::<StateResult<BTreeSet<_>>>()?;
+        if self.get_rules().counts_named_retained_versions {
+            let lists = expiries.iter().flat_map(|expiry| &expiry.retained_versions);
+            for &name in lists.flatten().take(max_count) {
+                let record = self.tables.find_version_row(bucket.number, key, name)?;
+                let record = record.filter(|record| !record.is_delete_marker());
+                positions.extend(record.map(|record| record.get_position()));
+            }
+        }
+        Ok(positions)
     }
 
     fn expire_upload(

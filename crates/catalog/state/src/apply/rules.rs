@@ -83,6 +83,8 @@ pub(super) struct ApplyRules {
     pub orders_bucket_successors: bool,
     /// A delete marker counts in the usage, and needs room in the quota unless its key has an object.
     pub checks_quota_of_markers: bool,
+    /// An expiry also counts the versions of `Expiry::retained_versions`.
+    pub counts_named_retained_versions: bool,
     /// The first command of each quarter of an hour stores its index and time.
     pub samples_commit_times: bool,
 }
@@ -139,6 +141,7 @@ impl ApplyRules {
             records_shared_seconds: level >= FeatureLevel::GUARDED_ERASURE,
             orders_bucket_successors: level >= FeatureLevel::GUARDED_ERASURE,
             checks_quota_of_markers: level >= FeatureLevel::GUARDED_ERASURE,
+            counts_named_retained_versions: level >= FeatureLevel::GUARDED_ERASURE,
             samples_commit_times: level >= FeatureLevel::GUARDED_ERASURE,
         }
     }

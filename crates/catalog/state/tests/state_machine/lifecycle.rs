@@ -70,6 +70,7 @@ impl VersionHarness {
             target,
             start_unix_ms,
             due_unix_ms: self.date_unix_ms,
+            retained_versions: None,
         }
     }
 
@@ -212,6 +213,7 @@ fn age_that_starts_under_a_slow_date_clock_counts_from_the_gateways() {
                 target: ExpiryTarget::Upload(upload),
                 start_unix_ms,
                 due_unix_ms: start_unix_ms,
+                retained_versions: None,
             }
         },
     ];
@@ -342,6 +344,7 @@ fn completed_upload_is_not_aborted() {
         target: ExpiryTarget::Upload(upload),
         start_unix_ms: created_unix_ms,
         due_unix_ms: 0,
+        retained_versions: None,
     };
     catalog.apply_operation(creation.clone()).unwrap();
     assert_eq!(catalog.expire_entry(&expiry), Ok(Deleted));
@@ -395,4 +398,25 @@ fn expiry_waits_until_each_gateway_has_renewed_its_lease_after_an_election() {
     catalog.renew_lease();
     assert_eq!(catalog.expire_entry(&expiry), Ok(Deleted));
     assert_eq!(catalog.list_all_versions(10), []);
+}
+
+#[test]
+fn named_versions_are_counted_below_many_delete_markers() {
+    let mut catalog = VersionHarness::with_rules();
+    let [oldest, older, newest] = [(); 3].map(|()| catalog.put_version("a"));
+    let markers = Vec::from_iter((0..1000).map(|_| catalog.add_marker("a")));
+    let current = catalog.put_version("a");
+    let planned = catalog.plan_expiry(oldest, 2);
+    let build_expiry = |names: &[VersionName]| Expiry {
+        retained_versions: Some(names.to_vec()),
+        ..planned.clone()
+    };
+    let valid = build_expiry(&[newest, older]);
+    assert_eq!(catalog.expire_entry(&valid), Ok(PreconditionFailed));
+    catalog.raise_level(FeatureLevel::GUARDED_ERASURE);
+    for second in [newest, oldest, markers[0], current, VersionName::Null] {
+        let outcome = catalog.expire_entry(&build_expiry(&[newest, second]));
+        assert_eq!(outcome, Ok(PreconditionFailed), "{second:?}");
+    }
+    assert_eq!(catalog.expire_entry(&valid), Ok(Deleted));
 }

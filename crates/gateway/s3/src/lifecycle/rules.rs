@@ -53,7 +53,7 @@ pub(crate) enum Expiration {
 #[serde(deny_unknown_fields)]
 pub(crate) struct NoncurrentExpiration {
     pub days: u32,
-    /// This many of a key's noncurrent versions, the newest, never expire.
+    /// This many of a key's noncurrent versions, the newest, never expire. Delete markers do.
     pub retained_count: Option<u32>,
 }
 
@@ -128,7 +128,10 @@ impl Rule {
         let mut start_unix_ms = info.modified_unix_ms;
         let (target, due_unix_ms) = if !listed.is_latest {
             let expiration = self.noncurrent_expiration?;
-            let retained_count = expiration.retained_count.unwrap_or(0);
+            let retained_count = expiration
+                .retained_count
+                .filter(|_| !listed.is_delete_marker)
+                .unwrap_or(0);
             if candidate.newer_noncurrent_count < retained_count {
                 return None;
             }
@@ -154,6 +157,7 @@ impl Rule {
             target,
             start_unix_ms,
             due_unix_ms,
+            retained_versions: None,
         })
     }
 
@@ -166,6 +170,7 @@ impl Rule {
             target: ExpiryTarget::Upload(upload.upload),
             start_unix_ms: upload.created_unix_ms,
             due_unix_ms: add_days(upload.created_unix_ms, days, day_ms),
+            retained_versions: None,
         })
     }
 }

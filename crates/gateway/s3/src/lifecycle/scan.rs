@@ -7,7 +7,7 @@ use crate::audit::AuditLog;
 use crate::{AuditedAction, GatewayError};
 use coravel_client::{
     Client, ClientError, DeletionOutcome, Expiry, ExpiryTarget, ListRange, ListedVersion,
-    VersionName,
+    MAX_RETAINED_VERSION_COUNT, VersionName,
 };
 use coravel_types::{CommitIndex, UploadId};
 use std::collections::VecDeque;
@@ -37,8 +37,8 @@ pub(super) struct BucketScan<'a> {
     /// The last entry of a truncated page.
     last_upload: Option<(String, UploadId)>,
     last_version: Option<(String, VersionName)>,
-    /// The noncurrent versions of the key of `last_version` that have been listed and kept.
-    noncurrent_count: u32,
+    /// The newest noncurrent versions of the key of `last_version` that have been listed and kept.
+    retained_versions: Vec<VersionName>,
 }
 
 /// Returns the last of `keys` that is followed by another key.
@@ -76,7 +76,7 @@ impl<'a> BucketScan<'a> {
             finished_version_key,
             last_upload: None,
             last_version: None,
-            noncurrent_count: 0,
+            retained_versions: Vec::new(),
         }
     }
 
@@ -153,10 +153,11 @@ impl<'a> BucketScan<'a> {
             .list_versions(self.bucket, range, after_version)
             .await?;
         let (mut previous_key, mut expiries) = (last_key.as_ref(), Vec::new());
+        let mut needs_names = true;
         for (index, version) in page.entries.iter().enumerate() {
             let key = &version.object.key;
             if previous_key.replace(key) != Some(key) {
-                self.noncurrent_count = 0;
+                self.retained_versions.clear();
             }
             // At the end of a page it is unknown, and the catalog decides.
             let has_older_version = page
@@ -164,10 +165,25 @@ impl<'a> BucketScan<'a> {
                 .get(index + 1)
                 .is_some_and(|next| next.object.key == *key);
             match self.plan_version(version, has_older_version, date_unix_ms) {
-                Some(expiry) => expiries.push(expiry),
+                Some(mut expiry) => {
+                    // Only a key that an earlier page has started can exceed the catalog's search.
+                    if needs_names
+                        && last_key.as_ref() == Some(key)
+                        && let ExpiryTarget::Noncurrent {
+                            retained_count: 1..,
+                            ..
+                        } = expiry.target
+                    {
+                        expiry.retained_versions = Some(self.retained_versions.clone());
+                        needs_names = false;
+                    }
+                    expiries.push(expiry);
+                }
+                None if version.is_latest || version.is_delete_marker => {}
                 None => {
-                    self.noncurrent_count +=
-                        u32::from(!version.is_latest && !version.is_delete_marker)
+                    self.retained_versions.push(version.name);
+                    self.retained_versions
+                        .truncate(MAX_RETAINED_VERSION_COUNT as usize);
                 }
             }
         }
@@ -193,7 +209,7 @@ impl<'a> BucketScan<'a> {
         let candidate = Candidate {
             version,
             tags: &tags.unwrap_or_default(),
-            newer_noncurrent_count: self.noncurrent_count,
+            newer_noncurrent_count: self.retained_versions.len() as u32,
             has_older_version,
         };
         self.find_due_expiry(date_unix_ms, |rule| {

@@ -137,6 +137,7 @@ async fn expire_version(
         target,
         start_unix_ms,
         due_unix_ms: start_unix_ms.saturating_add_signed(age_ms),
+        retained_versions: None,
     };
     match prepare_scan(&client, &name.bucket).await? {
         Some((revision, date_unix_ms)) if expiry.due_unix_ms <= date_unix_ms => {
