@@ -35,11 +35,12 @@ impl RuleCache {
         self.buckets.load_full()
     }
 
-    /// Reads the rules that have changed.
-    pub async fn refresh_rules(&self, client: &Client) -> Result<(), ClientError> {
+    /// Reads the rules that have changed, and returns the catalog's date.
+    pub async fn refresh_rules(&self, client: &Client) -> Result<Option<u64>, ClientError> {
         let _guard = self.refresh_lock.lock().await;
         let (previous, mut buckets) = (self.get_rules(), RulesByBucket::new());
-        for entry in client.list_lifecycles().await?.0 {
+        let (entries, date_unix_ms) = client.list_lifecycles().await?;
+        for entry in entries {
             // A restored catalog can use a revision again, and pauses the rules before that.
             let cached = previous.get(&entry.bucket).filter(|rules| {
                 (rules.revision, rules.is_paused) == (entry.revision, entry.is_paused)
@@ -70,16 +71,34 @@ impl RuleCache {
             buckets.insert(entry.bucket, rules);
         }
         self.buckets.store(Arc::new(buckets));
+        Ok(date_unix_ms)
+    }
+
+    /// Reads the rules of a bucket that this gateway has just changed, which ends their pause.
+    pub async fn refresh_bucket(&self, client: &Client, bucket: &str) -> Result<(), GatewayError> {
+        let _guard = self.refresh_lock.lock().await;
+        let setting = read_setting(client, &build_rules_setting_name(bucket)).await?;
+        let rules = setting.map(|(revision, document)| BucketRules {
+            revision,
+            is_paused: false,
+            document: Some(Arc::new(document)),
+        });
+        self.replace_bucket(bucket, rules);
         Ok(())
+    }
+
+    fn replace_bucket(&self, bucket: &str, rules: Option<BucketRules>) {
+        self.buckets.rcu(|buckets| {
+            let mut buckets = RulesByBucket::clone(buckets);
+            buckets.remove(bucket);
+            buckets.extend(rules.clone().map(|rules| (bucket.to_owned(), rules)));
+            buckets
+        });
     }
 
     /// Drops the rules of a bucket that this gateway has deleted.
     pub fn remove_bucket(&self, bucket: &str) {
-        self.buckets.rcu(|buckets| {
-            let mut buckets = RulesByBucket::clone(buckets);
-            buckets.remove(bucket);
-            buckets
-        });
+        self.replace_bucket(bucket, None);
     }
 
     /// Returns the first expiry of a current version in Unix milliseconds, and the ID of its rule.

@@ -11,6 +11,7 @@ use coravel_client::{
 };
 use coravel_types::{CommitIndex, UploadId};
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 const VERSION_PAGE_SIZE: u16 = 1000;
 /// The abort of an upload can remove 10,000 rows.
@@ -26,12 +27,12 @@ pub(super) struct ScanContext {
 
 pub(super) struct BucketScan<'a> {
     context: &'a ScanContext,
-    bucket: &'a str,
-    document: &'a RuleDocument,
+    bucket: String,
+    document: Arc<RuleDocument>,
     rules_revision: CommitIndex,
     /// The remaining listings, each with its prefix.
-    upload_prefixes: VecDeque<&'a str>,
-    version_prefixes: VecDeque<&'a str>,
+    upload_prefixes: VecDeque<String>,
+    version_prefixes: VecDeque<String>,
     finished_upload_key: Option<String>,
     finished_version_key: Option<String>,
     /// The last entry of a truncated page.
@@ -50,8 +51,8 @@ fn find_finished_key<'a>(mut keys: impl DoubleEndedIterator<Item = &'a String>) 
 impl<'a> BucketScan<'a> {
     pub fn new(
         context: &'a ScanContext,
-        bucket: &'a str,
-        document: &'a RuleDocument,
+        bucket: &str,
+        document: Arc<RuleDocument>,
         rules_revision: CommitIndex,
         cursor: Cursor,
     ) -> Self {
@@ -65,13 +66,14 @@ impl<'a> BucketScan<'a> {
         };
         let has_version_action =
             |rule: &Rule| rule.expiration.is_some() || rule.noncurrent_expiration.is_some();
+        let version_prefixes = document.list_prefixes(has_version_action);
         Self {
             context,
-            bucket,
-            document,
+            bucket: bucket.to_owned(),
             rules_revision,
-            upload_prefixes: upload_prefixes.into(),
-            version_prefixes: document.list_prefixes(has_version_action).into(),
+            upload_prefixes: upload_prefixes.into_iter().map(String::from).collect(),
+            version_prefixes: version_prefixes.into_iter().map(String::from).collect(),
+            document,
             finished_upload_key,
             finished_version_key,
             last_upload: None,
@@ -92,8 +94,8 @@ impl<'a> BucketScan<'a> {
     /// Expires what is due at `date_unix_ms` on the next page, and returns the number of its entries.
     pub async fn scan_page(&mut self, date_unix_ms: u64) -> Result<usize, GatewayError> {
         let entry_count = match (self.upload_prefixes.front(), self.version_prefixes.front()) {
-            (Some(prefix), _) => self.scan_uploads(prefix, date_unix_ms).await?,
-            (None, Some(prefix)) => self.scan_versions(prefix, date_unix_ms).await?,
+            (Some(prefix), _) => self.scan_uploads(prefix.clone(), date_unix_ms).await?,
+            (None, Some(prefix)) => self.scan_versions(prefix.clone(), date_unix_ms).await?,
             (None, None) => 0,
         };
         self.context
@@ -105,12 +107,12 @@ impl<'a> BucketScan<'a> {
 
     async fn scan_uploads(
         &mut self,
-        prefix: &str,
+        prefix: String,
         date_unix_ms: u64,
     ) -> Result<usize, GatewayError> {
         let (last_key, after_upload) = self.last_upload.take().unzip();
         let range = ListRange {
-            prefix: prefix.into(),
+            prefix,
             delimiter: None,
             start_after: last_key.or(self.finished_upload_key.clone()),
             max_count: UPLOAD_PAGE_SIZE,
@@ -118,7 +120,7 @@ impl<'a> BucketScan<'a> {
         let page = self
             .context
             .client
-            .list_uploads(self.bucket, range, after_upload)
+            .list_uploads(&self.bucket, range, after_upload)
             .await?;
         let expiries = page.entries.iter().filter_map(|upload| {
             self.find_due_expiry(date_unix_ms, |rule| {
@@ -137,12 +139,12 @@ impl<'a> BucketScan<'a> {
 
     async fn scan_versions(
         &mut self,
-        prefix: &str,
+        prefix: String,
         date_unix_ms: u64,
     ) -> Result<usize, GatewayError> {
         let (last_key, after_version) = self.last_version.take().unzip();
         let range = ListRange {
-            prefix: prefix.into(),
+            prefix,
             delimiter: None,
             start_after: last_key.clone().or(self.finished_version_key.clone()),
             max_count: VERSION_PAGE_SIZE,
@@ -150,7 +152,7 @@ impl<'a> BucketScan<'a> {
         let page = self
             .context
             .client
-            .list_versions(self.bucket, range, after_version)
+            .list_versions(&self.bucket, range, after_version)
             .await?;
         let (mut previous_key, mut expiries) = (last_key.as_ref(), Vec::new());
         let mut needs_names = true;
@@ -205,7 +207,7 @@ impl<'a> BucketScan<'a> {
         date_unix_ms: u64,
     ) -> Option<Expiry> {
         // Tags that the keyring does not open match no filter.
-        let tags = self.context.client.open_listed_tags(self.bucket, version);
+        let tags = self.context.client.open_listed_tags(&self.bucket, version);
         let candidate = Candidate {
             version,
             tags: &tags.unwrap_or_default(),
@@ -236,7 +238,7 @@ impl<'a> BucketScan<'a> {
         }
         let action = AuditedAction {
             operation,
-            bucket: self.bucket.into(),
+            bucket: self.bucket.clone(),
             keys: expiries.iter().map(describe_expiry).collect(),
             ..AuditedAction::default()
         };
@@ -248,7 +250,7 @@ impl<'a> BucketScan<'a> {
         } = self.context;
         let run = audit_log.run_action(action, |mut action| async move {
             let result = client
-                .expire_entries(self.bucket, self.rules_revision, expiries.clone())
+                .expire_entries(&self.bucket, self.rules_revision, expiries.clone())
                 .await;
             if !matches!(result, Err(ClientError::OutcomeUnknown { .. })) {
                 action.keys.clear();

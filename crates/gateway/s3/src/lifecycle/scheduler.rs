@@ -2,7 +2,7 @@
 
 use super::RuleCache;
 use super::metrics::LifecycleMetrics;
-use super::progress::StoredProgress;
+use super::progress::{ScanProgress, StoredProgress, remove_obsolete_progress};
 use super::rule_cache::{BucketRules, RulesByBucket};
 use super::rules::DAY_MS;
 use super::scan::{BucketScan, ScanContext};
@@ -11,6 +11,8 @@ use crate::{GatewayError, LifecycleConfig};
 use coravel_client::{Client, ClientError, Refusal};
 use coravel_runtime::read_wall_clock_ms;
 use coravel_service::{ProblemKind, Readiness, ServiceContext};
+use coravel_types::CommitIndex;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -34,10 +36,19 @@ pub(crate) struct Scheduler {
     poll_interval: Duration,
 }
 
-/// A held lease.
-struct Lease {
-    progress: StoredProgress,
-    renewed_at: Instant,
+/// A scan that this process has started under the current lease, and has not completed.
+struct RunningScan<'a> {
+    scan: BucketScan<'a>,
+    started_unix_ms: u64,
+}
+
+/// What a gateway remembers while it holds the lease. Rules are identified by their revisions.
+#[derive(Default)]
+struct Session<'a> {
+    running_scans: BTreeMap<CommitIndex, RunningScan<'a>>,
+    retry_times: BTreeMap<CommitIndex, Instant>,
+    /// The last turn of the first scan of some rules, or for `None` that of the periodic scans.
+    turn_times: BTreeMap<Option<CommitIndex>, Instant>,
 }
 
 /// Whether `error` means that the rules, the bucket or the lease have changed during a scan.
@@ -147,91 +158,104 @@ impl Scheduler {
         }
     }
 
-    async fn read_catalog_date(&self) -> Result<u64, GatewayError> {
-        let (_, date_unix_ms) = self.context.client.list_lifecycles().await?;
-        let reason = "the catalog has sent no date".to_owned();
-        Ok(date_unix_ms.ok_or(ClientError::CatalogUnavailable { reason })?)
+    fn get_lease_duration(&self) -> Duration {
+        MIN_LEASE_DURATION.max(self.poll_interval * POLL_COUNT_PER_LEASE)
     }
 
+    /// Plans again at each renewal of the lease. Each first scan of changed rules takes turns with the
+    /// others, and with the periodic scans as a whole, so no large bucket delays a change.
     async fn run_due_scans(&self) -> Result<(), GatewayError> {
         if self.cache.get_rules().is_empty() {
             return Ok(());
         }
-        let mut progress = StoredProgress::load(&self.context.client).await?;
-        // Rules that are older than `progress` would discard the cursors of their successors.
-        self.cache.refresh_rules(&self.context.client).await?;
-        let rules = self.cache.get_rules();
-        let date_unix_ms = self.read_catalog_date().await?;
-        let lease_duration = MIN_LEASE_DURATION.max(self.poll_interval * POLL_COUNT_PER_LEASE);
+        let client = &self.context.client;
         let interval_ms = u64::try_from(self.scan_interval.as_millis()).unwrap_or(u64::MAX);
-        let buckets = progress
-            .content
-            .plan_scans(&rules, date_unix_ms, interval_ms);
-        if buckets.is_empty()
-            || progress.content.is_leased_to_other(
-                self.owner,
-                date_unix_ms,
-                lease_duration.as_millis() as u64,
-            )
-        {
-            return Ok(());
+        let lease_ms = self.get_lease_duration().as_millis() as u64;
+        let (mut stored, mut session) = (StoredProgress::load(client).await?, Session::default());
+        'renewal: loop {
+            // Rules that are older than `stored` would discard the cursors of their successors.
+            let date_unix_ms = self.cache.refresh_rules(client).await?.ok_or_else(|| {
+                let reason = "the catalog has sent no date".to_owned();
+                ClientError::CatalogUnavailable { reason }
+            })?;
+            let (rules, progress) = (self.cache.get_rules(), &mut stored.content);
+            progress.retain_rules(&rules);
+            let due = progress.list_due_scans(&rules, date_unix_ms, interval_ms);
+            let is_idle = due.changed.is_empty() && due.periodic.is_empty();
+            if (is_idle && progress.owner != Some(self.owner))
+                || progress.is_leased_to_other(self.owner, date_unix_ms, lease_ms)
+            {
+                return Ok(());
+            }
+            (progress.owner, progress.renewed_unix_ms) = (Some(self.owner), date_unix_ms);
+            stored.store(client).await?;
+            let deadline = Instant::now() + self.poll_interval;
+            let changed = due.changed.chunks(1);
+            let mut turns =
+                Vec::from_iter(changed.map(|buckets| (Some(rules[buckets[0]].revision), buckets)));
+            turns.push((None, &due.periodic));
+            turns.sort_by_key(|(id, _)| session.turn_times.get(id).copied());
+            for (id, buckets) in turns {
+                session.turn_times.insert(id, Instant::now());
+                for &bucket in buckets {
+                    let (progress, rules) = (&mut stored.content, &rules[bucket]);
+                    self.continue_scan(&mut session, progress, bucket, rules, deadline)
+                        .await;
+                    if Instant::now() >= deadline {
+                        continue 'renewal;
+                    }
+                }
+            }
+            stored.content.owner = None;
+            stored.store(client).await?;
+            return remove_obsolete_progress(client).await;
         }
-        progress.content.owner = Some(self.owner);
-        let mut lease = Lease {
-            progress,
-            renewed_at: Instant::now(),
-        };
-        self.renew_lease(&mut lease).await?;
-        for bucket in buckets {
-            self.scan_bucket(&mut lease, &bucket, &rules[&bucket])
-                .await?;
-        }
-        lease.progress.content.owner = None;
-        lease.progress.store(&self.context.client).await
     }
 
-    async fn renew_lease(&self, lease: &mut Lease) -> Result<(), GatewayError> {
-        lease.progress.content.renewed_unix_ms = self.read_catalog_date().await?;
-        lease.progress.store(&self.context.client).await?;
-        lease.renewed_at = Instant::now();
-        Ok(())
-    }
-
-    /// Fails only if the lease is lost. Any other error leaves the bucket to the next poll.
-    async fn scan_bucket(
-        &self,
-        lease: &mut Lease,
+    /// Returns when the scan is complete or has failed, or after the page that passes `deadline`.
+    async fn continue_scan<'a>(
+        &'a self,
+        session: &mut Session<'a>,
+        progress: &mut ScanProgress,
         bucket: &str,
         rules: &BucketRules,
-    ) -> Result<(), GatewayError> {
-        let cursor = lease.progress.content.buckets[bucket].cursor.clone();
-        let (Some(document), Some(cursor)) = (&rules.document, cursor) else {
-            return Ok(());
+        deadline: Instant,
+    ) {
+        let (revision, retry_time) = (rules.revision, session.retry_times.get(&rules.revision));
+        let may_run = retry_time.is_none_or(|&time| time <= Instant::now());
+        let Some(document) = rules.document.clone().filter(|_| may_run) else {
+            return;
         };
-        let mut scan = BucketScan::new(&self.context, bucket, document, rules.revision, cursor);
-        loop {
-            if lease.renewed_at.elapsed() >= self.poll_interval {
-                self.renew_lease(lease).await?;
+        let mut running = session.running_scans.remove(&revision).unwrap_or_else(|| {
+            let (started_unix_ms, cursor) = progress.get_scan_position(revision);
+            RunningScan {
+                scan: BucketScan::new(&self.context, bucket, document, revision, cursor),
+                started_unix_ms,
             }
+        });
+        loop {
             // An entry must be due on both clocks, so one wrong clock expires nothing early.
-            let date_unix_ms = lease
-                .progress
-                .content
-                .renewed_unix_ms
-                .min(read_wall_clock_ms());
-            match scan.scan_page(date_unix_ms).await {
+            let date_unix_ms = progress.renewed_unix_ms.min(read_wall_clock_ms());
+            match running.scan.scan_page(date_unix_ms).await {
+                Ok(0) => {}
                 Ok(entry_count) => sleep(DELAY_PER_ENTRY * entry_count as u32).await,
                 Err(error) => {
                     self.report_failure(&error);
-                    return Ok(());
+                    let retry_time = Instant::now() + self.get_lease_duration();
+                    session.retry_times.insert(revision, retry_time);
+                    return;
                 }
             }
-            let progress = lease.progress.content.buckets.get_mut(bucket);
-            let progress = progress.expect("plan_scans has added the bucket");
-            progress.cursor = scan.get_cursor();
-            if progress.cursor.is_none() {
+            let cursor = running.scan.get_cursor();
+            let is_complete = cursor.is_none();
+            progress.record_scan(revision, running.started_unix_ms, cursor);
+            if is_complete {
                 self.context.metrics.completed_scans.inc();
-                return Ok(());
+                return;
+            }
+            if Instant::now() >= deadline {
+                session.running_scans.insert(revision, running);
+                return;
             }
         }
     }

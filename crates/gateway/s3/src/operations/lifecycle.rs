@@ -91,7 +91,12 @@ async fn replace_rules(
         .await
         .into_s3()?;
     // After a failure, the next periodic refresh updates `x-amz-expiration`.
-    drop(operations.lifecycle_rules.refresh_rules(client).await);
+    drop(
+        operations
+            .lifecycle_rules
+            .refresh_bucket(client, bucket)
+            .await,
+    );
     Ok(())
 }
 
