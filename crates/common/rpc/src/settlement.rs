@@ -7,9 +7,9 @@ use crate::{CatalogClient, CatalogError};
 use coravel_protocol::catalog::{CatalogReply, CatalogRequest, QueryOutcome};
 use coravel_protocol::command::Command;
 use coravel_protocol::head::has_catalog_lease;
-use coravel_protocol::query::{GetProcess, TypedQuery};
+use coravel_protocol::query::{GetProcess, GetVerdicts, TypedQuery, Verdict};
 use coravel_transport::Stream;
-use coravel_types::{CatalogHostId, SoftwareVersion};
+use coravel_types::{CatalogHostId, SegmentId, SoftwareVersion};
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -77,6 +77,23 @@ impl CatalogClient {
             Some(_) => Ok(()),
             None => Err(build_unavailable("it has lost this gateway's registration")),
         }
+    }
+
+    /// Returns whether a settled state has the open lease of the uncommitted `segment`. No rollback can
+    /// then hide that nodes may store the lease's uploads.
+    pub async fn settle_lease(
+        &self,
+        segment: SegmentId,
+        urgency: Urgency,
+    ) -> Result<bool, CatalogError> {
+        let process = self.run_query(GetProcess::FROM_THIS_RELEASE).await?;
+        if !has_catalog_lease(process.feature_level) {
+            return Ok(true);
+        }
+        let query = GetVerdicts {
+            segments: vec![segment],
+        };
+        Ok(self.run_settled_query(query, urgency).await? == [Verdict::Retained])
     }
 
     /// Returns a stream to the leader on which the node sends `HeadReport`s.

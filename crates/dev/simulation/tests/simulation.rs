@@ -153,6 +153,11 @@ fn rollback_cannot_lose_the_registration_of_a_first_run() {
 }
 
 #[test]
+fn receipt_lists_an_upload_whose_lease_a_rollback_has_lost() {
+    run_recovery_script("lost-lease");
+}
+
+#[test]
 fn second_fault_during_a_rebuild_delays_no_upload_by_two_seconds() {
     for script in [
         "paused-node",

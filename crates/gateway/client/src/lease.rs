@@ -4,7 +4,7 @@ use crate::{ClientError, Result};
 use coravel_protocol::command::{Command, MAX_ABANDONED_SEGMENT_COUNT, Refusal, RequestId};
 use coravel_protocol::erasure::ERASURE_LEVEL;
 use coravel_protocol::query::{GetPosition, GetRemovalCoverage};
-use coravel_rpc::{CatalogError, ClusterView};
+use coravel_rpc::{CatalogError, ClusterView, Urgency};
 use coravel_types::{CatalogIncarnation, CommitIndex, GroupId, HospitalId, LeaseId, SegmentId};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
@@ -69,6 +69,10 @@ impl Lease {
             .segment_count
             .fetch_update(Relaxed, Relaxed, |count| count.checked_add(1));
         let counter = counter.expect("a lease issues fewer than 2^32 segment IDs");
+        self.build_segment_id(group, counter)
+    }
+
+    fn build_segment_id(&self, group: GroupId, counter: u32) -> SegmentId {
         SegmentId {
             group,
             shard: 0,
@@ -290,6 +294,7 @@ impl LeaseManager {
             self.run_lease_command(&lease, lease.build_opening())
                 .await?;
             leases.push(lease.clone());
+            self.settle_opening(&lease).await?;
             self.current.send_replace(Some(lease));
         }
         for lease in leases.iter() {
@@ -297,6 +302,25 @@ impl LeaseManager {
             if let Err(error) = self.report_abandoned_segments(lease).await {
                 tracing::debug!(%error, "cannot report abandoned segments");
             }
+        }
+        Ok(())
+    }
+
+    /// Invalidates a new `lease` if the catalog has lost its opening.
+    async fn settle_opening(&self, lease: &Lease) -> Result<(), CatalogError> {
+        // Writes continue under a lease that is only due for rotation.
+        let urgency = match &*self.current.borrow() {
+            Some(current) if current.is_valid() => Urgency::Background,
+            _ => Urgency::Immediate,
+        };
+        let segment = lease.build_segment_id(GroupId(0), 0);
+        if !self
+            .view
+            .get_catalog()
+            .settle_lease(segment, urgency)
+            .await?
+        {
+            self.invalidate_lease(lease);
         }
         Ok(())
     }

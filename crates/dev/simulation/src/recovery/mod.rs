@@ -4,12 +4,13 @@
 mod probe;
 mod second_fault;
 
-use crate::cluster::{Cluster, accept_lost_heads};
+use crate::cluster::{Cluster, accept_lost_heads, build_object_name};
 use crate::engine::{HostId, get_elapsed_time, with_world};
 use crate::faults::choose_cluster_options;
 use crate::measurement::DataSet;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
+use coravel_client::{Client, ErasureSelection, KeyFilter, Outstanding};
 use coravel_history::retry_until_ok;
 use coravel_protocol::command::AdminCommand;
 use coravel_types::Slot;
@@ -45,6 +46,8 @@ pub enum Script {
     AbandonedRestore,
     /// Every replica's disk is rolled back just after a new gateway's first write.
     Rollback,
+    /// The same after the first upload of a command-line tool, which never reports the loss.
+    LostLease,
     /// Requests stay fast when a node pauses around the replacement of a lost operator.
     PausedNode,
     /// The same when a node is killed.
@@ -67,7 +70,7 @@ struct Run {
 pub fn run_script(options: &RecoveryOptions) -> Result<String> {
     let mut random = SmallRng::seed_from_u64(options.seed);
     let mut cluster_options = choose_cluster_options(&mut random);
-    cluster_options.records_acknowledgements = true;
+    cluster_options.records_acknowledgements = !matches!(options.script, Script::LostLease);
     if matches!(
         options.script,
         Script::PausedNode
@@ -91,6 +94,7 @@ pub fn run_script(options: &RecoveryOptions) -> Result<String> {
         Script::OldQuorum => run.restore_beside_old_quorum(),
         Script::AbandonedRestore => run.start_abandoned_restore(),
         Script::Rollback => run.roll_back_first_write(),
+        Script::LostLease => run.roll_back_lease_opening(),
         Script::PausedNode => run.inject_second_fault(SecondFault::PausedNode),
         Script::KilledNode => run.inject_second_fault(SecondFault::KilledNode),
         Script::PausedFollower => run.inject_second_fault(SecondFault::PausedFollower),
@@ -334,7 +338,12 @@ impl Run {
         Ok(())
     }
 
-    fn roll_back_first_write(&mut self) -> Result<()> {
+    /// Runs `write` on a new gateway, which then stops for good, and rolls every replica back to
+    /// before its start. Returns whether the catalog serves.
+    fn roll_back_new_gateway<F: Future<Output = Result<()>> + 'static>(
+        &mut self,
+        write: impl FnOnce(Client) -> F + 'static,
+    ) -> Result<bool> {
         self.cluster.processes.advance_time(Duration::from_secs(3));
         self.advance_randomly(Duration::from_secs(1));
         REPLICAS
@@ -342,9 +351,7 @@ impl Run {
             .try_for_each(|&host| self.cluster.save_disk(host))?;
         let snapshot_time = get_elapsed_time();
         let gateway = self.cluster.add_gateway()?;
-        self.cluster.run_client(gateway, async |client| {
-            Ok(client.create_bucket("first").await?)
-        })?;
+        self.cluster.run_client(gateway, write)?;
         tracing::info!("roll back by {:?}", get_elapsed_time() - snapshot_time);
         self.cluster.cut_power(gateway);
         REPLICAS
@@ -355,14 +362,54 @@ impl Run {
             .try_for_each(|&host| self.cluster.start_process(host))?;
         let probe = Probe::start(&mut self.cluster, &REPLICAS);
         self.cluster.processes.advance_time(OBSERVATION_TIME);
-        ensure!(
-            probe.get_first_answer_time().is_none(),
-            "the catalog served without the gateway's registration"
-        );
+        Ok(probe.get_first_answer_time().is_some())
+    }
+
+    fn accept_rollback(&mut self) -> Result<()> {
         self.cluster.wait_for_lost_head()?;
         let backup = self.cluster.write_backup("backup")?;
         self.cluster.start_restored_catalog(&REPLICAS, &backup)?;
         self.cluster.accept_losses()?;
         self.check_recovery()
+    }
+
+    fn roll_back_first_write(&mut self) -> Result<()> {
+        let create_bucket = async |client: Client| Ok(client.create_bucket("first").await?);
+        ensure!(
+            !self.roll_back_new_gateway(create_bucket)?,
+            "the catalog served without the gateway's registration"
+        );
+        self.accept_rollback()
+    }
+
+    fn roll_back_lease_opening(&mut self) -> Result<()> {
+        let objects = self.objects.clone();
+        let put_object = async move |client: Client| objects.put_object(&client, "lost", 0).await;
+        if !self.roll_back_new_gateway(put_object)? {
+            self.accept_rollback()?;
+        }
+        let name = build_object_name("lost0");
+        let selection = ErasureSelection {
+            bucket: name.bucket,
+            filter: KeyFilter::Keys([name.key].into()),
+        };
+        let collect_receipt = async move |client: Client| {
+            let list_outstanding = async || {
+                let inventory = client.list_inventory(&selection).await?;
+                let receipt = client.collect_erasure_receipt(&selection, &inventory);
+                let outstanding = receipt.await?.outstanding;
+                let is_pending = |item: &_| matches!(item, Outstanding::UnconfirmedNode { .. });
+                ensure!(!outstanding.iter().any(is_pending), "{outstanding:?}");
+                Ok(outstanding)
+            };
+            retry_until_ok("the receipt", list_outstanding).await
+        };
+        let gateway = self.cluster.gateways[0];
+        let outstanding = self.cluster.run_client(gateway, collect_receipt)?;
+        ensure!(
+            outstanding == [Outstanding::KeptForSalvage { segment_count: 1 }],
+            "the receipt must list the lost upload, got {outstanding:?}"
+        );
+        Ok(())
     }
 }
