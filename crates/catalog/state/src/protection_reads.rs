@@ -7,7 +7,7 @@ use crate::tables::BUCKETS;
 use crate::view::View;
 use coravel_protocol::command::{ObjectName, Operation, Precondition};
 use coravel_protocol::lifecycle::build_rules_setting_name;
-use coravel_protocol::versions::{VersionChange, VersionOperation};
+use coravel_protocol::versions::{BucketChange, VersionChange, VersionOperation};
 use coravel_types::{GatewayId, HospitalId, VersionId};
 
 impl View {
@@ -46,13 +46,28 @@ impl StateMachine {
         hospital: HospitalId,
         operation: &Operation,
     ) -> Result<bool, StateError> {
+        let has_rules = |bucket| self.run_guarded(|| self.get_view().has_rules(hospital, bucket));
         match operation {
             Operation::SetTags { name, .. }
             | Operation::Versions(VersionOperation::ChangeVersion {
                 name,
                 change: VersionChange::SetTags { .. },
                 ..
-            }) => self.run_guarded(|| self.get_view().has_rules(hospital, &name.bucket)),
+            }) => has_rules(&name.bucket),
+            // A rule would remove the version that these have made current, or one of those retained.
+            Operation::Versions(VersionOperation::ChangeVersion {
+                name,
+                change: VersionChange::Promote { .. },
+                ..
+            }) => has_rules(&name.bucket),
+            Operation::Versions(VersionOperation::DeleteVersions {
+                bucket, deletions, ..
+            }) if deletions.iter().any(|deletion| deletion.version.is_some()) => has_rules(bucket),
+            // Without it, an expiry would remove the current version instead of hiding it.
+            Operation::Versions(VersionOperation::ChangeBucket {
+                bucket,
+                change: BucketChange::SetVersioning { is_enabled: true },
+            }) => has_rules(bucket),
             // A copy of an object onto itself can replace its tags.
             Operation::PutObject {
                 name,

@@ -257,3 +257,44 @@ fn tags_wait_for_a_settled_head_only_in_a_bucket_with_rules() {
     catalog.apply_operation(set_rules).unwrap();
     assert_eq!(list_answers(&catalog), [true, true, false, true, false]);
 }
+
+#[test]
+fn undeletions_wait_for_a_settled_head_only_in_a_bucket_with_rules() {
+    let mut catalog = VersionHarness::with_lock_digests();
+    let build_deletions = |version| VersionOperation::DeleteVersions {
+        bucket: BUCKET.into(),
+        deletions: vec![build_deletion("a", version)],
+        keeps_locked_keys: None,
+    };
+    let operations = [
+        build_deletions(None),
+        build_deletions(Some(VersionName::Null)),
+        VersionOperation::ChangeVersion {
+            name: build_name("a"),
+            version: Some(VersionName::Null),
+            change: VersionChange::Promote {
+                expected_position: Default::default(),
+            },
+        },
+        VersionOperation::ChangeBucket {
+            bucket: BUCKET.into(),
+            change: BucketChange::SetVersioning { is_enabled: true },
+        },
+    ];
+    let list_answers = |catalog: &VersionHarness| {
+        let machine = &catalog.harness.machine;
+        operations.clone().map(|operation| {
+            let answer =
+                machine.needs_settlement(GATEWAY.hospital, &Operation::Versions(operation));
+            answer.unwrap()
+        })
+    };
+    assert_eq!(list_answers(&catalog), [false; 4]);
+    let set_rules = Operation::SetSetting {
+        name: build_rules_setting_name(BUCKET),
+        expected_revision: None,
+        sealed: Some(Bytes::from_static(b"rules")),
+    };
+    catalog.apply_operation(set_rules).unwrap();
+    assert_eq!(list_answers(&catalog), [false, true, true, true]);
+}
