@@ -48,6 +48,10 @@ pub struct Expiry {
     /// search for them can end among the key's delete markers. Ignored below feature level 10.
     #[n(4)]
     pub retained_versions: Option<Vec<VersionName>>,
+    /// Set if `due_unix_ms` is a rule's fixed date. The age that the version needs instead, if it was
+    /// written after that date by its gateway's clock.
+    #[n(5)]
+    pub late_write_age_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

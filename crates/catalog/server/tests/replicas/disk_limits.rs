@@ -99,6 +99,7 @@ async fn full_majority_refuses_new_delete_markers_and_decides_expiries() {
             start_unix_ms: 0,
             due_unix_ms: 0,
             retained_versions: None,
+            late_write_age_ms: None,
         }],
     }));
     // The state machine's refusal, because the bucket has no rules.

@@ -21,7 +21,14 @@ impl Request {
     fn is_expiry_due(&self, expiry: &Expiry, gateway_start_unix_ms: Option<u64>) -> bool {
         let start_unix_ms = gateway_start_unix_ms.unwrap_or(0);
         let delay_ms = start_unix_ms.saturating_sub(expiry.start_unix_ms);
-        expiry.due_unix_ms.saturating_add(delay_ms) <= self.get_earliest_date()
+        let late_age_ms = expiry
+            .late_write_age_ms
+            .filter(|_| start_unix_ms >= expiry.due_unix_ms);
+        let due_unix_ms = late_age_ms
+            .map_or(expiry.due_unix_ms.saturating_add(delay_ms), |age_ms| {
+                start_unix_ms.saturating_add(age_ms)
+            });
+        due_unix_ms <= self.get_earliest_date()
     }
 }
 

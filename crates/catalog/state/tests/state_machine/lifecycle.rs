@@ -71,6 +71,7 @@ impl VersionHarness {
             start_unix_ms,
             due_unix_ms: self.date_unix_ms,
             retained_versions: None,
+            late_write_age_ms: None,
         }
     }
 
@@ -214,6 +215,7 @@ fn age_that_starts_under_a_slow_date_clock_counts_from_the_gateways() {
                 start_unix_ms,
                 due_unix_ms: start_unix_ms,
                 retained_versions: None,
+                late_write_age_ms: None,
             }
         },
     ];
@@ -345,6 +347,7 @@ fn completed_upload_is_not_aborted() {
         start_unix_ms: created_unix_ms,
         due_unix_ms: 0,
         retained_versions: None,
+        late_write_age_ms: None,
     };
     catalog.apply_operation(creation.clone()).unwrap();
     assert_eq!(catalog.expire_entry(&expiry), Ok(Deleted));
@@ -419,4 +422,22 @@ fn named_versions_are_counted_below_many_delete_markers() {
         assert_eq!(outcome, Ok(PreconditionFailed), "{second:?}");
     }
     assert_eq!(catalog.expire_entry(&valid), Ok(Deleted));
+}
+
+#[test]
+fn slow_date_clock_leaves_a_day_to_a_write_after_the_date_of_a_rule() {
+    let mut catalog = VersionHarness::with_rules();
+    catalog.raise_level(FeatureLevel::GUARDED_ERASURE);
+    catalog.step_date_clock(-1);
+    let name = catalog.put_version("a");
+    let expiry = Expiry {
+        due_unix_ms: catalog.date_unix_ms + 30_000,
+        late_write_age_ms: Some(DAY_MS),
+        ..catalog.plan_expiry(name, 0)
+    };
+    catalog.step_date_clock(1);
+    for expected in [PreconditionFailed, Deleted] {
+        catalog.advance_clocks(DAY_MS / 2);
+        assert_eq!(catalog.expire_entry(&expiry), Ok(expected));
+    }
 }

@@ -158,6 +158,9 @@ impl Rule {
             start_unix_ms,
             due_unix_ms,
             retained_versions: None,
+            late_write_age_ms: (self.expiration == Some(Expiration::DateUnixMs(due_unix_ms))
+                && listed.is_latest)
+                .then_some(day_ms),
         })
     }
 
@@ -171,6 +174,7 @@ impl Rule {
             start_unix_ms: upload.created_unix_ms,
             due_unix_ms: add_days(upload.created_unix_ms, days, day_ms),
             retained_versions: None,
+            late_write_age_ms: None,
         })
     }
 }

@@ -138,6 +138,7 @@ async fn expire_version(
         start_unix_ms,
         due_unix_ms: start_unix_ms.saturating_add_signed(age_ms),
         retained_versions: None,
+        late_write_age_ms: None,
     };
     match prepare_scan(&client, &name.bucket).await? {
         Some((revision, date_unix_ms)) if expiry.due_unix_ms <= date_unix_ms => {
