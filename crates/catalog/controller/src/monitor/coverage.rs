@@ -321,22 +321,63 @@ impl GroupCoverage {
         }
         let is_unsafe = |evidence: &Evidence| evidence.get_readability() != Readability::Readable;
         intervals.retain(|interval| is_unsafe(&interval.evidence));
-        let list_holders =
-            |evidence: Evidence| evidence.select_slots(|holding| holding == Holding::Stored);
+        let evidence = self.find_segment(view, &intervals, is_unsafe)?;
+        Ok(evidence.map(|evidence| evidence.select_slots(|holding| holding == Holding::Stored)))
+    }
+
+    /// Returns whether each live segment through `epoch` that the owner of `slot` lacks is
+    /// unrecoverable, and absent from that slot's other sources too.
+    pub(super) fn lacks_only_lost_segments(
+        &self,
+        view: &View,
+        slot: Slot,
+        epoch: CommitIndex,
+    ) -> StateResult<bool> {
+        let get_holding = |interval: &Interval| interval.evidence.holdings[slot.to_index()];
+        let mut not_lost = self.list_intervals(view)?;
+        not_lost.retain(|interval| {
+            get_holding(interval) != Holding::Absent
+                || interval.evidence.get_readability() != Readability::Unrecoverable
+        });
+        let mut owner = self.clone();
+        owner
+            .sources
+            .retain(|source| source.is_owner && source.slot == slot);
+        let (end, mut pending) = (IndexPosition::from_commit_end(epoch), Vec::new());
+        let intervals = owner.list_intervals(view)?;
+        for gap in intervals
+            .iter()
+            .filter(|gap| get_holding(gap) != Holding::Stored)
+        {
+            let first = not_lost.partition_point(|other| other.span.end <= gap.span.start);
+            let overlaps = not_lost[first..].iter().map(|other| Interval {
+                span: other.span.start.max(gap.span.start)
+                    ..other.span.end.min(gap.span.end).min(end),
+                evidence: other.evidence,
+            });
+            pending.extend(overlaps.take_while(|overlap| !overlap.span.is_empty()));
+        }
+        Ok(self.find_segment(view, &pending, |_| true)?.is_none())
+    }
+
+    /// Returns the evidence of the first live segment in `intervals` that matches. After
+    /// `MAX_SHORTAGE_ROW_COUNT` rows it presumes one in the last interval.
+    fn find_segment(
+        &self,
+        view: &View,
+        intervals: &[Interval],
+        is_match: impl Fn(&Evidence) -> bool,
+    ) -> StateResult<Option<Evidence>> {
         let mut next_cursor = intervals.first().map(|_| IndexCursor::default());
         let mut row_count = 0;
         while let Some(cursor) = next_cursor {
             if row_count >= MAX_SHORTAGE_ROW_COUNT {
-                return Ok(intervals.last().map(|last| list_holders(last.evidence)));
+                return Ok(intervals.last().map(|last| last.evidence));
             }
-            let page = scan_intervals(view, self.group, &intervals, cursor)?;
-            if let Some(evidence) = page
-                .segments
-                .into_iter()
-                .map(|entry| entry.1)
-                .find(is_unsafe)
-            {
-                return Ok(Some(list_holders(evidence)));
+            let page = scan_intervals(view, self.group, intervals, cursor)?;
+            let mut evidences = page.segments.into_iter().map(|entry| entry.1);
+            if let Some(evidence) = evidences.find(&is_match) {
+                return Ok(Some(evidence));
             }
             (next_cursor, row_count) = (page.next_cursor, row_count + page.row_count);
         }

@@ -6,7 +6,7 @@ use coravel_catalog_state::{
     StateResult, TimeQueue, View,
 };
 use coravel_protocol::erasure::REMOVAL_RETENTION;
-use coravel_types::{FeatureLevel, FeatureRange, GatewayId, Identity};
+use coravel_types::{FeatureLevel, FeatureRange, GatewayId, Identity, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -40,7 +40,7 @@ impl Monitor {
         commands.extend(self.find_expired_leases(&view, now, unix_ms)?);
         commands.extend(self.build_findings_update(machine)?);
         if now >= self.next_release_time
-            && let Some(releases) = self.find_releases(&view)
+            && let Some(releases) = self.find_releases(&view)?
         {
             commands.push(releases);
             self.next_release_time =
@@ -183,9 +183,9 @@ impl Monitor {
     }
 
     /// I9. An owner with an unresolved audit finding releases nobody.
-    fn find_releases(&self, view: &View) -> Option<InternalCommand> {
+    fn find_releases(&self, view: &View) -> StateResult<Option<InternalCommand>> {
         let map = &view.state.map;
-        let releases = map.previous_owners.keys().filter_map(|&(group, slot)| {
+        let candidates = map.previous_owners.keys().filter_map(|&(group, slot)| {
             let owner = map.get_owner(group, slot)?;
             let node = self
                 .nodes
@@ -200,12 +200,46 @@ impl Monitor {
                 epoch: owned.epoch,
                 disk_incarnation: node.report.as_ref()?.disk_incarnation,
             };
-            owned
-                .is_complete_through(owned.epoch, &view.state)
-                .then_some(release)
+            let is_complete = owned.is_complete_through(owned.epoch, &view.state);
+            Some((release, slot, is_complete))
         });
-        let releases: Vec<_> = releases.take(MAX_RELEASE_COUNT).collect();
-        (!releases.is_empty()).then_some(InternalCommand::ReleasePreviousOwners(releases))
+        let mut releases = Vec::new();
+        for (release, slot, is_complete) in candidates {
+            if is_complete || self.has_exhausted_previous_owners(view, &release, slot)? {
+                releases.push(release);
+            }
+            if releases.len() == MAX_RELEASE_COUNT {
+                break;
+            }
+        }
+        Ok((!releases.is_empty()).then_some(InternalCommand::ReleasePreviousOwners(releases)))
+    }
+
+    /// Returns whether an incomplete owner lacks only segments that no node can give it. A restored
+    /// catalog lists such segments if its lost history has collected them.
+    fn has_exhausted_previous_owners(
+        &self,
+        view: &View,
+        release: &OwnerRelease,
+        slot: Slot,
+    ) -> StateResult<bool> {
+        let OwnerRelease { group, epoch, .. } = *release;
+        // The coverage omits a node that is down, which may have any segment.
+        let reports_gaps = |id| {
+            let node = self.nodes.get(id).filter(|node| node.has_working_disk());
+            node.and_then(|node| node.find_record(group))
+                .is_some_and(|record| record.has_gaps())
+        };
+        let previous_owners = view.state.map.get_previous_owners(group, slot);
+        if !previous_owners
+            .iter()
+            .chain([&release.owner])
+            .all(reports_gaps)
+        {
+            return Ok(false);
+        }
+        self.build_group_coverage(view, group)
+            .lacks_only_lost_segments(view, slot, epoch)
     }
 
     fn find_finished_rebuilds(&self, view: &View) -> impl Iterator<Item = InternalCommand> {

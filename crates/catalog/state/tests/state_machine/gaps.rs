@@ -528,3 +528,44 @@ fn edits_apply_to_the_previous_report_of_the_same_stream_and_invalid_ones_prove_
         assert_eq!(leader.count_affected_segments(), expected);
     }
 }
+
+#[test]
+fn previous_owner_is_released_if_the_owner_lacks_only_segments_that_exist_nowhere() {
+    let mut leader = Leader::new();
+    let previous_owner = leader.harness.get_owner(0, 0);
+    let lost = leader.put_live_segments("lost", &[0; 3000]);
+    let intact = leader.put_live_segments("intact", &[0]);
+    leader.harness.add_operator(6, None, 1);
+    leader.harness.replace_operator(0, 6, 0).unwrap();
+    let [lost_range, intact_range] = [&lost, &intact].map(|segments| build_range(segments, Absent));
+    let (shorter_range, damaged_range) =
+        (build_range(&lost[1..], Absent), build_range(&lost, Damaged));
+    // The ranges of the owner, of the previous owner unless it is down, and of the other slots.
+    let cases: [(&[_], Option<_>, &[_], bool); 6] = [
+        (&[lost_range], Some(lost_range), &[], false),
+        (
+            &[lost_range, intact_range],
+            Some(lost_range),
+            &[lost_range],
+            false,
+        ),
+        (&[lost_range], Some(shorter_range), &[lost_range], false),
+        (&[lost_range], Some(damaged_range), &[lost_range], false),
+        (&[lost_range], None, &[lost_range], false),
+        (&[lost_range], Some(lost_range), &[lost_range], true),
+    ];
+    for (index, (owner_ranges, previous_range, other_ranges, expected)) in
+        cases.into_iter().enumerate()
+    {
+        match previous_range {
+            Some(range) => leader.send_ranges(previous_owner, 0, &[range]),
+            None => leader.stop_nodes(&[previous_owner]),
+        }
+        leader.send_owner_ranges(0, owner_ranges);
+        (1..6).for_each(|slot| leader.send_owner_ranges(slot, other_ranges));
+        leader.apply_due_commands();
+        let map = leader.harness.machine.get_map();
+        let is_released = map.get_previous_owners(GroupId(0), Slot::ALL[0]).is_empty();
+        assert_eq!(is_released, expected, "case {index}");
+    }
+}
