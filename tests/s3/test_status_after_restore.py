@@ -12,6 +12,7 @@ DELETED_COUNT = 300
 INTACT_COUNT = 200
 # Several reports of each node.
 STABLE_DURATION_S = 5
+SHORT_PERIODS = ["--set", "catalog.monitor.grace_period=1s", "--set", "catalog.replication.lease_duration=6s"]
 
 
 def build_body(index):
@@ -50,17 +51,36 @@ def restore_catalog(cluster, backup_path):
     wait_until(lambda: all(map(cluster.is_ready, replicas)), "readiness of the replicas", timeout_s=60)
 
 
+def restore_collected_objects(cluster):
+    """Return the bucket, whose first DELETED_COUNT objects exist on no node."""
+    s3, bucket, backup_path = cluster.create_client(), cluster.create_bucket(), cluster.directory / "backup"
+    for index in range(DELETED_COUNT + INTACT_COUNT):
+        s3.put_object(Bucket=bucket, Key=str(index), Body=build_body(index))
+    cluster.wait_for_full_redundancy()
+    cluster.run_admin_command("catalog", "backup", "--output", backup_path)
+    s3.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": str(index)} for index in range(DELETED_COUNT)]})
+    wait_until(lambda: count_deleted_projections(cluster) >= 6 * DELETED_COUNT, "deletion on the nodes")
+    restore_catalog(cluster, backup_path)
+    return bucket
+
+
+def test_drain_ends_beside_collected_objects():
+    with start_cluster(*SHORT_PERIODS, nodes_per_operator=2) as cluster:
+        restore_collected_objects(cluster)
+        cluster.run_admin_command("node", "drain", "op0.0")
+
+        def has_drain_ended():
+            status = cluster.get_status()
+            nodes, intact_count = status["nodes"], status["segments_by_reachable_projections"][6]
+            is_released = not any(node["unreleased_group_count"] for node in nodes)
+            return nodes[0]["group_count"] == 0 and is_released and intact_count == INTACT_COUNT
+
+        wait_until(has_drain_ended, "the end of the drain", timeout_s=90)
+
+
 def test_intact_segments_do_not_count_as_unrecoverable():
-    settings = ["--set", "catalog.monitor.grace_period=1s", "--set", "catalog.replication.lease_duration=6s"]
-    with start_cluster(*settings) as cluster:
-        s3, bucket, backup_path = cluster.create_client(), cluster.create_bucket(), cluster.directory / "backup"
-        for index in range(DELETED_COUNT + INTACT_COUNT):
-            s3.put_object(Bucket=bucket, Key=str(index), Body=build_body(index))
-        cluster.wait_for_full_redundancy()
-        cluster.run_admin_command("catalog", "backup", "--output", backup_path)
-        s3.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": str(index)} for index in range(DELETED_COUNT)]})
-        wait_until(lambda: count_deleted_projections(cluster) >= 6 * DELETED_COUNT, "deletion on the nodes")
-        restore_catalog(cluster, backup_path)
+    with start_cluster(*SHORT_PERIODS) as cluster:
+        s3, bucket = cluster.create_client(), restore_collected_objects(cluster)
 
         def get_counts():
             status = cluster.get_status()

@@ -1,7 +1,9 @@
 """The dates by which rclone, mc and `coravel object restore` select a version."""
 
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
@@ -42,6 +44,14 @@ def test_last_modified_selects_its_version(s3, versioned_bucket, restore_bucket)
     put_version(s3, versioned_bucket, "k", b"damaged")
     restore_bucket(date.isoformat())
     assert read_object(s3, versioned_bucket, "k") == b"final"
+
+
+def test_concurrent_writes_of_a_key_leave_a_millisecond_between_their_dates(cluster, versioned_bucket):
+    s3 = cluster.create_client(max_pool_connections=32)
+    with ThreadPoolExecutor(32) as pool:
+        list(pool.map(lambda _: put_version(s3, versioned_bucket, "k"), range(1000)))
+    dates = [version["LastModified"] for version in s3.list_object_versions(Bucket=versioned_bucket)["Versions"]]
+    assert min(newer - older for newer, older in pairwise(dates)) >= timedelta(milliseconds=2)
 
 
 def test_future_time_is_refused(restore_bucket):
