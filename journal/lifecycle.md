@@ -50,6 +50,17 @@ The lease and the cursors are one sealed setting of the hospital, replaced by co
 conflict with checkpoints. The cursor is the last finished key, so a successor counts a key's newer versions from its start. The lease only saves
 work: two scanners send the same conditional entries.
 
+At first that setting had about 150 bytes per bucket, and exceeded 1 MiB at 8,000 buckets. And each scan ran to its end.
+
+| Option | Verdict |
+|---|---|
+| One cursor over the buckets, and the highest revision that was scanned | Constant size. But a bucket whose scan fails, or whose rules this gateway cannot open, is skipped for a day |
+| **One date per revision of rules, and at most 64 cursors** | Chosen: at most 37 bytes per bucket, and under 1 MB with 10,000 |
+| Alternate between all due buckets after each page | Many large sealed buckets would compete for the memory of their indexes |
+| **Turns of 10 s for each changed bucket, and one for all daily scans** | Chosen |
+
+The setting has a new name, because a gateway of 0.9.0 would take the new form for empty, ignore its lease and overwrite it. Both releases scan until the upgrade ends.
+
 ## `x-amz-expiration`
 
 be71e9e let one request in five seconds read the rules, for up to 50 ms. Now a background query every 10 s keeps a copy of all the hospital's rules,

@@ -44,5 +44,4 @@ a replacement, drains, added nodes and revocations, after a second and higher he
 ## What remains
 
 - A catalog restored below level 7 has no map to adopt, and keeps the lists and their limits until it is finalized.
-- A segment of the backup that the lost history has collected exists nowhere. Its owner never becomes complete, so a previous owner of that group stays until the object is deleted.
 - `accept-loss --unfenced` without a map forgets the moves since the backup.

@@ -45,4 +45,15 @@ The command names the leader's branch, so that a report to one leader confirms n
 ## What remains
 
 - In a bucket with Object Lock no erasure covers such a segment, because its lock would be lost with its commit. The receipt says `unknown_lock`.
-- If a rollback loses the opening of a lease and its gateway never returns, the segments are `Unknown` and stay, but nothing makes a receipt list them.
+
+## A lost lease
+
+If a rollback lost the opening of a lease, its segments were `Unknown`, but no row showed that they might exist ([bug 1541](bugs/bug-1541-lost-lease.md)).
+
+| Option | Result |
+|---|---|
+| A sweep after each election that some gateway has not confirmed | One stopped gateway costs every node a sweep per election. It misses a command-line tool, which has its gateway's identity |
+| Always list the `Unknown` segments of the last sweep | That sweep can precede the rollback |
+| **Use a lease only once its opening is settled** | Chosen. A rollback then either keeps the lease, or stops the catalog until a restore. Both make nodes sweep |
+
+A process's first write waits for one more head. A rotation waits for a periodic head, while writes continue under the old lease.

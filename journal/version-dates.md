@@ -41,8 +41,18 @@ came first and hid A at every later time.
 ## One date per version
 
 Concurrent writes of a key can commit in one millisecond, and rclone names old versions by their dates. From feature level 10, a version in a bucket with
-versioning is dated a millisecond after its predecessor. That never advances the second: `Date` promises that no absent version is earlier, and a key with over
-1,000 writes a second would run ahead without bound. So the versions of a second's last millisecond can still share it.
+versioning is dated at least 2 ms after its predecessor. The millisecond between them is for an undone delete marker: with a spacing of 1 ms, a model tester's marker
+took the date of the preceding version, and hid it. The first design never advanced the second, so the versions of its last millisecond shared that.
+
+| Option at the end of a second | Verdict |
+|---|---|
+| Advance the second | A busy key runs ahead without bound. Delaying the acknowledgement bounds that, but a read still sees a `Last-Modified` after its `Date`, and the bounds of lost dates below would miss such a version |
+| Date earlier within the second | `--to` a time before the request would select it |
+| One mutation of a key per log entry | Limits a key to the rate of commits, in every bucket |
+| **Refuse the mutation, and let the gateway send it again in the next second** | Chosen. No date is in a future second |
+
+The cost is that a key gets at most 500 versions a second. A write that waits for over 200 ms can get 503, like any delayed write beside a later one.
+A key that is already dated ahead, after a step of the clocks, advances its second instead, because its wait could last a day.
 
 ## Dates that confirm nothing
 

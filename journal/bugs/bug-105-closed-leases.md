@@ -15,6 +15,10 @@ outcomes, so a delayed mutation could take effect twice.
 Treating an absent lease as dead "in a catalog that never lost commits" was reconsidered with feature level 7, and left out. A rollback can still lose unsettled commits, a lease's among them,
 and stay unreported while its gateway is down. The rows cost about 10 MB per gateway and year.
 
+In release 0.10.0 the opening of a lease is [settled](bug-1541-lost-lease.md), which removes the objection of the undetected rollback. Nothing was built, for two reasons.
+With random IDs, any record that tells n closed leases from lost ones grows with n. And IDs that carry an incarnation and a commit index would bound it, but would make a node
+delete on the absence of a row, which I13 forbids, and would shorten the random part that keeps segment IDs unique.
+
 **Expected failure:** `closed_leases_do_not_grow_the_state`.
 
 **Groups from before a restore** stay until their objects are deleted. The restore may be repeated from a later archive that names this node

@@ -10,5 +10,5 @@
 
 **Cost.** One row stays for each deleted segment that existed at a restore.
 
-**Still open** (`segment_that_was_trimmed_before_a_restore_stays_dead`): the row was trimmed before the restore, and the node is down until after it. Declaring every lease dead that was closed in the backup
+**Left open**, until [bug 1547](bug-1547-trimmed-before-restore.md): the row was trimmed before the restore, and the node is down until after it. Declaring every lease dead that was closed in the backup
 was rejected: parts that are kept for salvage have such leases and no row either, also in existing catalogs, so nodes would erase them.
