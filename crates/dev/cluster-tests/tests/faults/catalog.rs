@@ -4,6 +4,7 @@ use crate::support::*;
 use anyhow::{Context, Result, ensure};
 use coravel_cluster_tests::{Objects, TestCluster, TestOptions, retry_until_ok, wait_until};
 use coravel_devcluster::Role;
+use coravel_protocol::query::GetPosition;
 use coravel_protocol::status::OperatorStatus;
 use coravel_types::CatalogHostId;
 use std::path::Path;
@@ -13,6 +14,17 @@ const SHORT_LEASE: &str = "catalog.replication.lease_duration=6s";
 
 fn build_restore_options() -> TestOptions {
     TestOptions::default().with_settings(&[SHORT_LEASE])
+}
+
+/// Only the loss of a settled commit stops a restored catalog.
+async fn wait_until_settled(cluster: &TestCluster) -> Result<()> {
+    let catalog = cluster.get_administrator().get_catalog();
+    let index = catalog.run_query(GetPosition {}).await?.position.index;
+    wait_until("a settled head", async || {
+        let head = catalog.get_lease_status().await?.settled;
+        Ok(head.is_some_and(|head| head.position.index >= index))
+    })
+    .await
 }
 
 pub fn format_path(path: &Path) -> String {
@@ -172,6 +184,7 @@ async fn status_reports_the_commits_that_a_restore_lost_until_they_are_restored_
         .await?;
     let objects = preload_objects(&cluster, "later", 4).await?;
     cluster.wait_until_repaired().await?;
+    wait_until_settled(&cluster).await?;
     let nodes = cluster.list_names(Role::Node);
     cluster.stop_processes(&nodes)?;
     cluster
