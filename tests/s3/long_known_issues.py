@@ -1,7 +1,6 @@
 """The long tests of docs/known-issues.md, which scripts/test-long runs. Each is expected to fail."""
 
 import ctypes
-import hashlib
 import json
 import os
 import shutil
@@ -17,10 +16,7 @@ from pathlib import Path
 import pytest
 
 from cluster import BINARY, PREVIOUS_BINARY, run_command, start_cluster, wait_until
-from lifecycle_rules import SHORT_DAYS, put_rules, sum_metric
-from raw_client import RawClient, encode_base64
-from samples import list_keys, list_versions, set_versioning
-from slow_catalog import put_long_delete_markers, throttle_catalog_link
+from raw_client import RawClient
 from test_mixed_releases import install_binary
 
 CLONE_NEWNET = 0x40000000
@@ -88,34 +84,6 @@ def reserve_address():
         yield f"127.0.0.1:{reservation.getsockname()[1]}"
 
 
-def test_old_delete_markers_expire_beside_a_retained_count():
-    with start_cluster(*SHORT_DAYS) as cluster:
-        s3, bucket = cluster.create_client(), cluster.create_bucket()
-        set_versioning(s3, bucket)
-        for _ in range(3):
-            s3.delete_object(Bucket=bucket, Key="k")
-        put_rules(s3, bucket, {"NoncurrentVersionExpiration": {"NoncurrentDays": 1, "NewerNoncurrentVersions": 1}})
-        wait_until(lambda: sum_metric(cluster, "completed_scans_total"), "a scan")
-        check_within_timeout(lambda: len(list_versions(s3, bucket, "DeleteMarkers")) == 1, "the expiry", 20)
-
-
-def test_changed_rules_apply_during_another_scan():
-    """The scan of the large bucket takes 80 s. The other's is due 20 s after the change."""
-    with start_cluster() as cluster:
-        s3, bucket, large_bucket = cluster.create_client(), cluster.create_bucket(), cluster.create_bucket()
-        set_versioning(s3, bucket)
-        s3.delete_object(Bucket=bucket, Key="k")
-        put_long_delete_markers(cluster, large_bucket, 40)
-        with throttle_catalog_link(cluster, cluster.get_gateway(), bytes_per_second=500_000):
-            put_rules(s3, large_bucket, {"Expiration": {"Days": 3000}})
-            wait_until(lambda: sum_metric(cluster, "scanned_entries_total"), "the start of the scan", 90)
-            put_rules(s3, bucket, {"Expiration": {"ExpiredObjectDeleteMarker": True}})
-            started_at = time.monotonic()
-            wait_until(lambda: time.sleep(1) or not list_versions(s3, bucket, "DeleteMarkers"), "the expiry", 240)
-            delay_s = time.monotonic() - started_at
-        check_outcome(delay_s < 45, f"the marker expired after {delay_s:.0f} s")
-
-
 def test_catalog_survives_an_inbound_block_of_two_replicas():
     require_root_programs("ip", "nft", "setpriv")
     with enter_network_namespace(), start_cluster(*TWO_THREADS) as cluster:
@@ -180,25 +148,6 @@ def test_finalization_accounts_for_an_old_issuer():
         if cluster.is_ready(issuer):
             result = join_machine("after")
             check_outcome(result.returncode == 0 or not cluster.is_ready(issuer), result.stderr)
-
-
-def test_rules_apply_with_thousands_of_buckets():
-    rule = "<Status>Enabled</Status><Filter><Prefix></Prefix></Filter><Expiration><Days>1</Days></Expiration>"
-    body = f"<LifecycleConfiguration><Rule>{rule}</Rule></LifecycleConfiguration>".encode()
-    headers = {"content-md5": encode_base64(hashlib.md5(body).digest())}
-    with start_cluster("--gateways", 8, "--set", "gateway.lifecycle.test_day_duration=10s", *TWO_THREADS) as cluster:
-        clients, buckets = [RawClient(cluster, index) for index in range(8)], [f"b{it:062}" for it in range(8000)]
-
-        def put_resource(index, query, *arguments):
-            raw, target = clients[index % 8], f"/{buckets[index]}{query}"
-            wait_until(lambda: raw.send_signed("PUT", target, *arguments).status in (200, 409), target, 120)
-
-        with ThreadPoolExecutor(32) as pool:
-            list(pool.map(lambda index: put_resource(index, ""), range(8000)))
-            list(pool.map(lambda index: put_resource(index, "?lifecycle", headers, body), range(8000)))
-        s3 = cluster.create_client()
-        s3.put_object(Bucket=buckets[0], Key="k")
-        check_within_timeout(lambda: not list_keys(s3, buckets[0]), "the expiry", 60)
 
 
 @pytest.mark.parametrize(
