@@ -6,4 +6,4 @@
 
 **Fix.** `dev add-operator` and `dev add-node` run their own executable, as `dev up` does.
 
-**Tests.** `test_data_of_each_stage_of_an_upgrade_survives_a_rebuild` and one in `test_lost_protections.py` edited `cluster.json` to avoid the bug, and no longer do.
+**Test.** `test_data_of_each_stage_of_an_upgrade_survives_a_rebuild` edited `cluster.json` to avoid the bug, and no longer does.

@@ -296,6 +296,8 @@ def test_backup_of_the_previous_release_protects_a_later_hold_in_each_restore() 
         cluster.run_admin_command("upgrade", "finalize")
         # A settled request, so that the nodes have a head of the new level.
         put_rules(s3, BUCKET, AFTER_ONE_DAY)
+        description_path = cluster.directory / "cluster.json"
+        description_path.write_text(description_path.read_text().replace(str(Path(PREVIOUS_BINARY).resolve()), BINARY))
         for _ in range(2):
             restore_catalog(cluster, backup_path)
             with expect_error("AccessDenied"):
