@@ -35,7 +35,14 @@ def test_memory_cache_stays_near_its_size():
         for key in keys * 8:
             assert read_object(s3, bucket, key) == content
         # One read has a window of up to two segments.
-        assert read_memory_size(cluster, "VmHWM") - initial_size < cache_size + 128 * MIB
+        max_size = initial_size + cache_size + 128 * MIB
+        assert read_memory_size(cluster, "VmHWM") < max_size
+        # Concurrent reads evict stripes that other threads have allocated.
+        for reader_count in [4, 1]:
+            with ThreadPoolExecutor(reader_count) as pool:
+                assert all(pool.map(lambda key: read_object(s3, bucket, key) == content, keys * 8))
+        # The buffer pools release the other readers' windows within 40 s.
+        wait_until(lambda: read_memory_size(cluster, "VmRSS") < max_size, f"VmRSS below {max_size}", 50)
 
 
 def test_uploads_stay_within_their_memory_while_all_nodes_stall():
