@@ -22,7 +22,10 @@ pub enum IssuanceError {
     Failure(#[from] IssuerFailure),
     #[error("no reply from the issuer at {address}: {error}")]
     Connection { address: String, error: io::Error },
-    #[error("the server at {address} does not have the authority's key {expected}")]
+    #[error(
+        "the server at {address} does not have the authority's key {expected}; \
+         if the authority was replaced, join with a new token"
+    )]
     WrongIssuer {
         address: String,
         expected: PublicKey,

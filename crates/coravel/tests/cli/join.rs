@@ -307,8 +307,9 @@ fn token_admits_one_machine_and_only_to_its_own_issuer() {
     workspace.assert_failure(&join.replace(&token, &token[..60]), "truncated");
     let mut altered: JoinToken = token.parse().unwrap();
     altered.authority_key = PublicKey([7; 32]);
-    let expected = "does not have the authority's key";
-    workspace.assert_failure(&join.replace(&token, &altered.to_string()), expected);
+    for expected in ["does not have the authority's key", "join with a new token"] {
+        workspace.assert_failure(&join.replace(&token, &altered.to_string()), expected);
+    }
     let expired = deployment.create_tokens("alpha", "--lifetime 0s").remove(0);
     for invalid in [expired, cancelled] {
         workspace.assert_failure(&join.replace(&token, &invalid), "has expired");
