@@ -134,9 +134,8 @@ fn batch_is_restarted_for_a_slow_helper_but_not_for_its_reported_queue() {
         counts.sum::<usize>() - 800
     };
     for is_disk_slow in [false, true] {
-        // Contention between chains restarts up to 1% of the segments.
-        assert!(count_restarts(is_disk_slow, [1000, 1000]) <= 8);
-        assert!(count_restarts(is_disk_slow, [2000, 300]) <= 8);
+        assert_eq!(count_restarts(is_disk_slow, [1000, 1000]), 0);
+        assert_eq!(count_restarts(is_disk_slow, [2000, 300]), 0);
         assert!(count_restarts(is_disk_slow, [1000, 0]) > 16);
         assert!(count_restarts(is_disk_slow, [10_000, 1000]) > 16);
     }
