@@ -112,6 +112,13 @@ def test_file_name_is_expanded_as_text_in_every_field(s3, raw, bucket):
     assert s3.get_object_tagging(Bucket=bucket, Key="k")["TagSet"] == [{"Key": "name", "Value": 'a&b"<'}]
 
 
+def test_file_name_adds_no_tag(s3, raw, bucket):
+    fields, conditions = {"x-amz-tagging": "name=${filename}"}, [["starts-with", "$x-amz-tagging", "name="]]
+    form = s3.generate_presigned_post(bucket, "k", fields, conditions)["fields"]
+    assert post_form(raw, bucket, form, name='filename="a+b&expire=yes"').status == 204
+    assert s3.get_object_tagging(Bucket=bucket, Key="k")["TagSet"] == [{"Key": "name", "Value": "a+b&expire=yes"}]
+
+
 @pytest.mark.parametrize(
     "header", ["if-none-match", "if-match", "content-md5", "x-amz-checksum-crc32", "x-amz-object-lock-legal-hold"]
 )

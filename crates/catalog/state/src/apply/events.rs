@@ -34,6 +34,10 @@ impl ApplyTransaction {
         if self.state.map.membership.feature_level < EVENT_LOG_LEVEL {
             return Ok(());
         }
+        // A lost commit may have ended any of these outages.
+        if self.state.map.membership.feature_level >= LOSS_TIMER_LEVEL {
+            self.tables.set_loss_timers(&LossTimers::new())?;
+        }
         let action = Action::RestoreCatalog {
             incarnation: self.state.header.incarnation,
             last_index: CommitIndex(self.get_index().0 - 1),

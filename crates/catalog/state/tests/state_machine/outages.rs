@@ -96,6 +96,19 @@ fn outage_is_listed_and_logged_without_a_lease() {
 }
 
 #[test]
+fn mark_out_timeout_restarts_at_a_restore() {
+    let (mut leader, node) = (start_leader(), build_node_id(0, 0));
+    leader.run_with_lease(get_mark_out_seconds() - 30, &[node]);
+    let backup = leader.harness.export_snapshot();
+    leader.harness.restore_backup(&backup, 2);
+    leader.start_new_term();
+    leader.run_with_lease(get_mark_out_seconds() - 30, &[node]);
+    assert_eq!(leader.get_node_state(node), NodeState::In);
+    leader.run_with_lease(60, &[node]);
+    assert_eq!(leader.get_node_state(node), NodeState::Out);
+}
+
+#[test]
 fn mark_out_timeout_continues_across_elections() {
     let (mut leader, node) = (start_leader(), build_node_id(0, 0));
     for _ in 0..get_mark_out_seconds() / 30 {

@@ -77,7 +77,7 @@ pub(super) fn expand_file_name(fields: &mut FormFields, file_name: &str) -> S3Re
                 ));
             }
             "tagging" => quick_xml::escape::escape(file_name),
-            "redirect" | "success_action_redirect" => {
+            "redirect" | "success_action_redirect" | "x-amz-tagging" => {
                 utf8_percent_encode(file_name, NON_ALPHANUMERIC).into()
             }
             "content-disposition" => file_name.replace('"', "\\\"").into(),
