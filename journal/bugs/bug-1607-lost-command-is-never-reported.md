@@ -9,3 +9,6 @@
 **Cost.** One head per command that has changed something. Without a quorum of nodes such a command exits with 1, although its change usually stays.
 
 **Test.** `test_rollback_of_a_finished_object_restore_stops_the_catalog`.
+
+**Second find.** A model tester repeated a command that had failed to settle. It found nothing to change, and exited with 0. A command now starts only with a settled upload lease, which
+also settles whatever an earlier run has committed.

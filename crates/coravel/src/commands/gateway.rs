@@ -50,8 +50,8 @@ impl GatewayArguments {
             tokio::time::timeout(READY_TIMEOUT, client.wait_until_ready())
                 .await
                 .is_ok(),
-            "no upload lease within {READY_TIMEOUT:?}: the catalog is unreachable, has no \
-             placement groups yet, or has revoked this gateway"
+            "no upload lease within {READY_TIMEOUT:?}: the catalog is unreachable, reaches too \
+             few nodes, has no placement groups yet, or has revoked this gateway"
         );
         Ok(client)
     }

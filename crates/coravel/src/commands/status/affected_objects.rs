@@ -74,7 +74,7 @@ pub async fn print_affected_objects(administrator: &Administrator, is_json: bool
 }
 
 pub fn format_unrecoverable(status: &ClusterStatus) -> String {
-    let count = (status.repair.unrecoverable_count).max(status.unreadable_segment_count);
+    let count = status.repair.unrecoverable_count;
     let mut text = if !status.processes.scope.includes_totals() {
         "These objects, and possibly others, are not known to be readable. The Trust can list all of them.".to_owned()
     } else if count == 0 {

@@ -103,7 +103,7 @@ impl StatusArguments {
             sections.push(format_nodes(status));
         }
         let affected_count = status.repair.unrecoverable_count + status.unverified_segment_count;
-        if (affected_count > 0 && !status.lacks_lease) || !status.unrecoverable_objects.is_empty() {
+        if !status.lacks_lease && (affected_count > 0 || !status.unrecoverable_objects.is_empty()) {
             sections.push(format_unrecoverable(status));
         }
         Ok(sections.join("\n\n"))

@@ -203,6 +203,12 @@ pub(super) fn convert_exact_time(unix_ms: u64) -> Timestamp {
     convert_system_time(unix_ms).into()
 }
 
+/// Clients print a whole second without its fraction, and `object restore` reads that as the end of the
+/// second. A key's versions are 2 ms apart, so the next millisecond selects the same one.
+pub(super) fn convert_version_date(unix_ms: u64) -> Timestamp {
+    convert_exact_time(unix_ms + u64::from(unix_ms.is_multiple_of(1000)))
+}
+
 /// Truncates to seconds, so that listings agree with `Last-Modified` and with conditions.
 pub(super) fn convert_time(unix_ms: u64) -> Timestamp {
     convert_exact_time(unix_ms - unix_ms % 1000)
@@ -218,4 +224,10 @@ pub(super) fn create_owner() -> Option<Owner> {
         display_name: Some("hospital".to_owned()),
         id: Some("hospital".to_owned()),
     })
+}
+
+#[test]
+fn listed_date_of_a_version_always_has_a_fraction() {
+    let dates = [1999, 2000, 2002].map(convert_version_date);
+    assert_eq!(dates, [1999, 2001, 2002].map(convert_exact_time));
 }

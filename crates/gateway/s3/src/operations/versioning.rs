@@ -1,6 +1,6 @@
 //! A bucket's versioning state, version IDs, and ListObjectVersions.
 
-use super::attributes::{convert_exact_time, create_owner};
+use super::attributes::{convert_version_date, create_owner};
 use super::list::{NameEncoder, create_range, get_next_marker, report_unauthentic_keys};
 use super::{Operations, Reply};
 use crate::error::{IntoS3Result, convert_client_error, create_delete_marker_error};
@@ -131,7 +131,7 @@ fn convert_version(version: ListedVersion, unix_ms: u64, encoder: NameEncoder) -
     let shared_fields = ObjectVersion {
         version_id: Some(version.name.to_string()),
         is_latest: Some(version.is_latest),
-        last_modified: Some(convert_exact_time(unix_ms)),
+        last_modified: Some(convert_version_date(unix_ms)),
         owner: create_owner(),
         ..Default::default()
     };
