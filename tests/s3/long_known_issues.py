@@ -1,27 +1,17 @@
 """The long tests of docs/known-issues.md, which scripts/test-long runs. Each is expected to fail."""
 
-import ctypes
 import json
-import os
-import shutil
-import signal
 import socket
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
 from cluster import BINARY, PREVIOUS_BINARY, run_command, start_cluster, wait_until
-from raw_client import RawClient
 from test_mixed_releases import install_binary
-
-CLONE_NEWNET = 0x40000000
-FIRST_GROUP_ID = 61000
-TWO_THREADS = ("--set", "runtime.foreground_thread_count=2", "--set", "runtime.background_thread_count=2")
 
 
 class KnownIssueError(Exception):
@@ -36,43 +26,8 @@ def check_outcome(is_correct, message):
         raise KnownIssueError(message)
 
 
-def check_within_timeout(condition, description, timeout_s):
-    deadline = time.monotonic() + timeout_s
-    while not condition():
-        check_outcome(time.monotonic() < deadline, f"{description}: not reached in {timeout_s} s")
-        time.sleep(0.5)
-
-
 def run_program(*arguments):
     return subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=300, check=False)
-
-
-def put_objects(cluster, bucket, keys, body=b""):
-    s3 = cluster.create_client(max_pool_connections=16)
-    with ThreadPoolExecutor(16) as pool:
-        list(pool.map(lambda key: s3.put_object(Bucket=bucket, Key=key, Body=body), keys))
-
-
-def require_root_programs(*names):
-    if os.geteuid() != 0:
-        pytest.skip("needs root")
-    for name in names:
-        if not shutil.which(name):
-            pytest.skip(f"needs {name}")
-
-
-@contextmanager
-def enter_network_namespace():
-    """Move this thread, and the processes that it starts, to a new network namespace."""
-    libc = ctypes.CDLL(None)
-    with open("/proc/thread-self/ns/net") as original:
-        if libc.unshare(CLONE_NEWNET) != 0:
-            pytest.skip("needs network namespaces")
-        try:
-            run_command("ip", "link", "set", "lo", "up")
-            yield
-        finally:
-            assert libc.setns(original.fileno(), CLONE_NEWNET) == 0
 
 
 @contextmanager
@@ -82,26 +37,6 @@ def reserve_address():
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reservation.bind(("127.0.0.1", 0))
         yield f"127.0.0.1:{reservation.getsockname()[1]}"
-
-
-def test_catalog_survives_an_inbound_block_of_two_replicas():
-    require_root_programs("ip", "nft", "setpriv")
-    with enter_network_namespace(), start_cluster(*TWO_THREADS) as cluster:
-        bucket, replicas = cluster.create_bucket(), cluster.list_processes(role="catalog")
-        for host, replica in enumerate(replicas):
-            # nft recognizes a replica's sockets by its group ID.
-            prefix = ["setpriv", f"--regid={FIRST_GROUP_ID + host}", "--clear-groups"]
-            cluster.stop_process(replica, signal.SIGTERM)
-            cluster.start_process(replica | {"command": prefix + replica["command"]})
-        put_objects(cluster, bucket, ["k"])
-        leader = cluster.get_status()["catalog"]["leader"]
-        hosts = [leader, (leader + 1) % 5]
-        group_ids = ", ".join(str(FIRST_GROUP_ID + host) for host in hosts)
-        ports = ", ".join(replicas[host]["listen_address"].split(":")[1] for host in hosts)
-        rules = f"type filter hook output priority 0; meta skgid {{ {group_ids} }} accept; tcp dport {{ {ports} }} drop"
-        run_command("nft", "-f", "-", input=f"table inet faults {{\nchain output {{\n{rules}\n}}\n}}\n")
-        raw = RawClient(cluster)
-        check_within_timeout(lambda: raw.send_signed("PUT", f"/{bucket}/k").status == 200, "a write", 60)
 
 
 def test_finalization_accounts_for_an_old_issuer():

@@ -83,7 +83,7 @@ pub enum PeerRequest {
     /// it has committed.
     #[n(130)]
     GetReadDate,
-    /// To and from the leader. Reply: `()`.
+    /// To and from the leader, and from a follower that cannot reach it to the other voters. Reply: `()`.
     #[n(30)]
     Ping {
         #[n(0)]
@@ -98,6 +98,10 @@ pub enum PeerRequest {
     /// Leader. A node of this operator cannot reach it. Advisory. Reply: `()`.
     #[n(33)]
     ReportCutOffOperator(#[n(0)] OperatorId),
+    /// From the leader; from feature level 10. Reply: `bool`, whether the receiver cannot reach the
+    /// sender, but exchanges pings with a quorum.
+    #[n(34)]
+    CanReplaceLeader,
     /// Reply: `HostLogReport`.
     #[n(40)]
     GetLogReport,

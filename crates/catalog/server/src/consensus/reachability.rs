@@ -1,13 +1,14 @@
-//! Replaces a leader that nobody can connect to. Its heartbeats use connections that it opens
+//! Replaces a leader that no quorum can connect to. Its heartbeats use connections that it opens
 //! itself, so it would keep its quorum.
 
 use super::election::{transfer_leadership, transfer_leadership_among};
+use super::read_index::is_quorum;
 use crate::internal::PeerRequest;
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
-use coravel_types::CatalogHostId;
+use coravel_types::{CatalogHostId, FeatureLevel, tagged::Tagged};
 use futures::future::join_all;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::replace;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,11 +27,16 @@ pub async fn check_leader_reachability(replica: Arc<Replica>) -> Result<(), Repl
     let election_timeout = replica.config.replication.election_timeout;
     let (mut silent_count, mut failed_ping_count) = (0, 0);
     let (mut lacks_pings, mut is_cut_off) = (false, false);
+    let mut silent_counts = BTreeMap::new();
     loop {
         let interval_start = Instant::now();
         sleep(PING_INTERVAL).await;
         let view = replica.get_view();
-        let has_ping = replica.reachability.take_ping();
+        let followed_host = view.leader.filter(|_| !view.is_leader).map(|id| id.host);
+        let ping_senders = replica.reachability.take_ping_senders();
+        let has_ping = followed_host.map_or(!ping_senders.is_empty(), |leader| {
+            ping_senders.contains(&leader)
+        });
         let mut other_hosts = replica.list_voter_hosts();
         other_hosts.remove(&replica.id.host);
         let is_silent = !has_ping
@@ -54,6 +60,12 @@ pub async fn check_leader_reachability(replica: Arc<Replica>) -> Result<(), Repl
             .health
             .unreachable
             .set_value(lacks_pings || is_cut_off);
+        let unheard_hosts = other_hosts
+            .difference(&ping_senders)
+            .filter(|_| view.is_leader);
+        silent_counts = unheard_hosts
+            .map(|&host| (host, silent_counts.get(&host).map_or(1, |count| count + 1)))
+            .collect();
         let is_requested = replica.reachability.take_handover_request();
         if view.is_leader && is_unreachable {
             warn_of_handover("the other replicas");
@@ -61,14 +73,23 @@ pub async fn check_leader_reachability(replica: Arc<Replica>) -> Result<(), Repl
             silent_count = 0;
         } else if view.is_leader && is_requested {
             grant_handover(&replica, &other_hosts).await;
+        } else if view.is_leader {
+            hand_over_to_silent_quorum(&replica, &silent_counts).await;
         }
-        if view.is_leader {
-            join_all(other_hosts.iter().map(|&host| send_ping(&replica, host))).await;
+        let mut targets = BTreeSet::from_iter(followed_host);
+        if view.is_leader || failed_ping_count > 0 {
+            targets.extend(other_hosts);
         }
-        let has_failed = match view.leader {
-            Some(leader) if !view.is_leader => !send_ping(&replica, leader.host).await,
-            _ => false,
-        };
+        let responders = send_pings(&replica, &targets).await;
+        let has_failed = followed_host.is_some_and(|leader| !responders.contains(&leader));
+        // With pings in both directions, the successor has no silent quorum, and stays the leader.
+        let mut connected_hosts = &responders & &ping_senders;
+        connected_hosts.insert(replica.id.host);
+        let can_replace =
+            has_failed && can_lead(&replica) && contains_quorum(&replica, &connected_hosts);
+        replica
+            .reachability
+            .set_replaceable_leader(followed_host.filter(|_| can_replace));
         failed_ping_count = if has_failed {
             failed_ping_count + u32::from(has_contact)
         } else {
@@ -84,11 +105,72 @@ pub async fn check_leader_reachability(replica: Arc<Replica>) -> Result<(), Repl
     }
 }
 
-/// Returns whether `host` has answered.
-async fn send_ping(replica: &Replica, host: CatalogHostId) -> bool {
-    let padding = vec![0; PING_SIZE_BYTES].into();
-    let reply = replica.poll_host::<()>(host, PeerRequest::Ping { padding });
-    reply.await.is_some()
+/// Returns the hosts that have answered.
+async fn send_pings(replica: &Replica, hosts: &BTreeSet<CatalogHostId>) -> BTreeSet<CatalogHostId> {
+    let build_ping = || PeerRequest::Ping {
+        padding: vec![0; PING_SIZE_BYTES].into(),
+    };
+    select_hosts(replica, hosts, build_ping, ()).await
+}
+
+/// Returns the hosts that answer a request with `expected`.
+async fn select_hosts<T: Tagged + PartialEq>(
+    replica: &Replica,
+    hosts: &BTreeSet<CatalogHostId>,
+    build_request: impl Fn() -> PeerRequest,
+    expected: T,
+) -> BTreeSet<CatalogHostId> {
+    let polls = hosts
+        .iter()
+        .map(|&host| replica.poll_host::<T>(host, build_request()));
+    let replies = join_all(polls).await;
+    let selected = hosts
+        .iter()
+        .zip(replies)
+        .filter(|(_, reply)| reply.as_ref() == Some(&expected));
+    selected.map(|(&host, _)| host).collect()
+}
+
+fn contains_quorum(replica: &Replica, hosts: &BTreeSet<CatalogHostId>) -> bool {
+    let stored = replica.get_view().membership;
+    is_quorum(stored.membership().get_joint_config(), |id| {
+        hosts.contains(&id.host)
+    })
+}
+
+/// Unlike `Replica::is_ready`, this needs no route to the leader.
+fn can_lead(replica: &Replica) -> bool {
+    replica.is_active() && replica.health.eligible.is_set() && !replica.is_log_stalled()
+}
+
+/// Hands over if the voters whose pings do not arrive are a quorum, and reach each other.
+/// `silent_counts` has the consecutive intervals without a ping of each host. The pings of an
+/// overloaded leader's followers time out, but still arrive.
+async fn hand_over_to_silent_quorum(
+    replica: &Replica,
+    silent_counts: &BTreeMap<CatalogHostId, u32>,
+) {
+    let silent_hosts = silent_counts
+        .iter()
+        .filter(|&(_, &count)| count >= MAX_SILENT_INTERVAL_COUNT);
+    let silent_hosts = silent_hosts.map(|(&host, _)| host).collect();
+    if replica.state.get_map().membership.feature_level < FeatureLevel::GUARDED_ERASURE
+        || !contains_quorum(replica, &silent_hosts)
+    {
+        return;
+    }
+    let hosts = select_hosts(
+        replica,
+        &silent_hosts,
+        || PeerRequest::CanReplaceLeader,
+        true,
+    )
+    .await;
+    if !hosts.is_empty() {
+        warn_of_handover("a quorum of the replicas");
+        let transfer = transfer_leadership_among(replica, |host| hosts.contains(&host));
+        let _ = timeout(replica.config.replication.election_timeout, transfer).await;
+    }
 }
 
 fn warn_of_handover(callers: &str) {
@@ -105,12 +187,7 @@ pub fn accepts_handover(replica: &Replica) -> bool {
 /// Hands over to a voter without a recent handover. Only this replica's first handover of the
 /// interval may go to another, so requests cause at most two for each replica.
 async fn grant_handover(replica: &Replica, other_hosts: &BTreeSet<CatalogHostId>) {
-    let select_host = async |&host| {
-        let reply = replica.poll_host(host, PeerRequest::AcceptsHandover).await;
-        (reply == Some(true)).then_some(host)
-    };
-    let replies = join_all(other_hosts.iter().map(select_host)).await;
-    let hosts = BTreeSet::from_iter(replies.into_iter().flatten());
+    let hosts = select_hosts(replica, other_hosts, || PeerRequest::AcceptsHandover, true).await;
     if !replica.reachability.has_recent_handover() {
         replica.reachability.record_handover();
     } else if hosts.is_empty() {

@@ -118,10 +118,7 @@ impl ReadIndexSource {
             .partition(|id| is_full_round || self.preferred.contains(id));
         let mut confirmed = BTreeSet::from([replica.id]);
         let mut calls = FuturesUnordered::new();
-        while !voter_sets
-            .iter()
-            .all(|voters| voters.intersection(&confirmed).count() > voters.len() / 2)
-        {
+        while !is_quorum(voter_sets, |id| confirmed.contains(id)) {
             for target in due.drain(..) {
                 let mut connection = self.take_connection(replica, target.host);
                 let message = RaftMessage::ConfirmLeader(vote);
@@ -153,4 +150,15 @@ impl ReadIndexSource {
         (self.preferred, self.previous_duration) = (confirmed, start.elapsed());
         Ok(())
     }
+}
+
+/// Returns whether `is_counted` accepts a majority of every voter set.
+pub fn is_quorum(
+    voter_sets: &[BTreeSet<ReplicaId>],
+    is_counted: impl Fn(&ReplicaId) -> bool,
+) -> bool {
+    let has_majority = |voters: &BTreeSet<ReplicaId>| {
+        voters.iter().filter(|id| is_counted(id)).count() > voters.len() / 2
+    };
+    voter_sets.iter().all(has_majority)
 }

@@ -111,7 +111,7 @@ async fn serve_peer_request(
             send_reply(stream, replica.disk_space.get_local_report()).await
         }
         PeerRequest::Ping { .. } => {
-            replica.reachability.record_ping();
+            replica.reachability.record_ping(host);
             send_reply(stream, ()).await
         }
         PeerRequest::RequestHandover => {
@@ -119,6 +119,9 @@ async fn serve_peer_request(
             send_reply(stream, ()).await
         }
         PeerRequest::AcceptsHandover => send_reply(stream, accepts_handover(replica)).await,
+        PeerRequest::CanReplaceLeader => {
+            send_reply(stream, replica.reachability.can_replace_leader(host)).await
+        }
         PeerRequest::ReportCutOffOperator(operator) => {
             reports::record_cut_off_operator(replica, operator).await?;
             send_reply(stream, ()).await

@@ -22,7 +22,11 @@ const ROUND_BYTES: usize = SETTING_COUNT * SETTING_SIZE_BYTES;
 
 /// Starts five replicas, and returns the proxy of each by its dialling and its listening host.
 async fn start_with_proxies() -> (Cluster, BTreeMap<(u32, u32), Proxy>) {
-    let (mut cluster, mut proxies) = (Cluster::create(), BTreeMap::new());
+    start_behind_proxies(Cluster::create()).await
+}
+
+async fn start_behind_proxies(mut cluster: Cluster) -> (Cluster, BTreeMap<(u32, u32), Proxy>) {
+    let mut proxies = BTreeMap::new();
     let addresses = cluster.addresses.clone();
     for host in HOSTS {
         for (target, address) in cluster.addresses.iter_mut().filter(|(id, _)| id.0 != host) {
@@ -70,6 +74,68 @@ async fn leader_with_a_blocked_port_hands_over() {
         proxies[&(host, leader)].is_blocked.store(true, Relaxed);
     }
     wait_for_other_leader(&cluster, followers[0], leader).await;
+}
+
+#[tokio::test]
+async fn leader_hands_over_to_a_quorum_that_cannot_reach_its_site() {
+    let (cluster, proxies) = start_with_proxies().await;
+    let leader = cluster.find_leader().await;
+    let followers = list_other_hosts(&[leader]);
+    let (site, others) = ([leader, followers[0]], &followers[1..]);
+    for &host in others {
+        for target in site {
+            proxies[&(host, target)].is_blocked.store(true, Relaxed);
+        }
+    }
+    wait_until("the other site is ready under its own leader", async || {
+        let leader = cluster.describe_host(others[0]).await.leader?;
+        let is_ready = others.iter().all(|&host| cluster.is_host_ready(host));
+        (others.contains(&leader.0) && is_ready).then_some(())
+    })
+    .await;
+    cluster.list_buckets_on_host(others[0]).await.unwrap();
+}
+
+/// Runs `inject_fault`, which receives the leader, and requires that no election follows.
+async fn assert_leader_stays(
+    inject_fault: impl AsyncFnOnce(&Cluster, &BTreeMap<(u32, u32), Proxy>, u32),
+) {
+    let mut cluster = Cluster::create();
+    cluster.adjust_config =
+        Box::new(|config| config.replication.election_timeout = Duration::from_secs(10));
+    let (cluster, proxies) = start_behind_proxies(cluster).await;
+    let leader = cluster.find_leader().await;
+    let term = cluster.describe_host(leader).await.term;
+    inject_fault(&cluster, &proxies, leader).await;
+    assert_eq!(cluster.describe_host(leader).await.term, term);
+}
+
+#[tokio::test]
+async fn leader_stays_beside_three_followers_with_blocked_outgoing_traffic() {
+    assert_leader_stays(async |cluster, proxies, leader| {
+        let blocked_hosts = &list_other_hosts(&[leader])[1..];
+        for ((host, _), proxy) in proxies {
+            proxy
+                .is_blocked
+                .store(blocked_hosts.contains(host), Relaxed);
+        }
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        cluster.list_buckets_on_host(leader).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn overloaded_leader_stays_although_pings_time_out() {
+    assert_leader_stays(async |cluster, _, leader| {
+        for _ in 0..8 {
+            let pause = cluster.pause_host(leader).await;
+            tokio::time::sleep(Duration::from_millis(1700)).await;
+            drop(pause);
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    })
+    .await;
 }
 
 /// Returns the replicas' addresses, with a blocked proxy in place of the leader's.
