@@ -38,4 +38,4 @@ It costs one request, which releases before 0.6.0 refuse.
 **Open.** The epoch still waits, for the disk or the end of its process, if all four
 are over 16 MiB behind the follower, have another last entry, or have voted since. A copy would then need the stalled disk, a truncation, or an append that Raft refuses.
 
-**Expected failure:** `replicas_with_later_votes_recover_beside_a_stalled_follower`.
+**Later votes** no longer prevent the copy: see [bug 1621](bug-1621-later-votes-refuse-the-copy.md).

@@ -199,11 +199,28 @@ impl RestartState {
             }
     }
 
-    /// Returns whether this replica may store an append of `leader` that truncates nothing, without
-    /// acknowledging it. No commit then depends on this disk, so that breaks no promise. An append
-    /// of its own earlier process would make it the leader again.
-    pub fn permits_unacknowledged_append(&self, leader: &LeaderId) -> bool {
-        self.phase == Phase::Probing && leader.node_id != self.id
+    /// Returns the leader ID under which this replica may store an append of `leader` that truncates
+    /// nothing, without acknowledging it. No commit then depends on this disk, so that breaks no promise.
+    ///
+    /// Raft refuses a `leader` before `vote`, and an append of this replica's earlier process would make
+    /// it the leader again. An append that `is_copy`, with entries and no commit, then gets a later
+    /// leader that does not exist.
+    pub fn select_append_leader(
+        &self,
+        leader: LeaderId,
+        vote: LeaderId,
+        is_copy: bool,
+    ) -> Option<LeaderId> {
+        if self.phase != Phase::Probing {
+            return None;
+        }
+        if leader >= vote && leader.node_id != self.id {
+            return Some(leader);
+        }
+        is_copy.then(|| LeaderId {
+            term: leader.term.max(vote.term) + 1,
+            node_id: ReplicaId::default(),
+        })
     }
 
     /// Ignores epochs before `epoch` from now on. The caller makes that durable before it replies.

@@ -315,16 +315,16 @@ fn entry_is_committable_once_a_majority_less_the_leader_has_it() {
 
 #[test]
 fn simulation_with_unacknowledged_appends_applies_one_sequence() {
-    let mut append_count = 0;
+    let (mut append_count, mut late_copy_count) = (0, 0);
     for seed in 0..get_seed_count() {
         let result = Simulation::run_with_unacknowledged_appends(seed);
         let coverage = result.unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}"));
         append_count += coverage.unacknowledged_append_count as u64;
+        late_copy_count += coverage.late_copy_count as u64;
     }
-    assert!(
-        append_count > get_seed_count(),
-        "append_count={append_count}"
-    );
+    println!("append_count={append_count}, late_copy_count={late_copy_count}");
+    assert!(append_count > get_seed_count());
+    assert!(late_copy_count > get_seed_count() / 10);
 }
 
 #[test]
@@ -344,12 +344,11 @@ fn simulation_copies_the_synced_entry_of_a_stalled_follower() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn replicas_with_later_votes_recover_beside_a_stalled_follower() {
-    let violation = Simulation::run_with_synced_entry(0, false, true, true).err();
-    assert_ne!(
-        violation,
-        Some(Violation::NoRecovery),
-        "known issue: they refuse the append"
-    );
+    for is_committed in [false, true] {
+        for seed in 0..get_seed_count().div_ceil(100) {
+            let violation = Simulation::run_with_synced_entry(seed, is_committed, true, true).err();
+            assert_eq!(violation, None, "is_committed={is_committed}, seed {seed}");
+        }
+    }
 }

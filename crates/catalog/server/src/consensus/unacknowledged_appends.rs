@@ -84,25 +84,32 @@ pub async fn fetch_unacknowledged_append(replica: &Replica, host: CatalogHostId)
         replica
             .dialer
             .call_host::<Named<Option<Append>>>(host, Priority::Foreground, &request);
-    let Ok(Ok((Named(Some(append)), _))) = timeout(FETCH_TIMEOUT, call).await else {
+    let Ok(Ok((Named(Some(mut append)), _))) = timeout(FETCH_TIMEOUT, call).await else {
         return;
     };
-    let (vote, previous, is_empty) = (append.vote, append.prev_log_id, append.entries.is_empty());
+    let (previous, is_empty) = (append.prev_log_id, append.entries.is_empty());
     // It must truncate nothing, and openraft takes the commit index even of a rejected append.
-    let is_applicable = replica.raft.with_raft_state(move |state| {
-        vote >= *state.vote_ref()
-            && previous.is_some_and(|log_id| state.log_ids.get(log_id.index) == previous)
-            && (is_empty || state.log_ids.last() == previous.as_ref())
+    let vote_if_applicable = replica.raft.with_raft_state(move |state| {
+        let is_applicable = previous
+            .is_some_and(|log_id| state.log_ids.get(log_id.index) == previous)
+            && (is_empty || state.log_ids.last() == previous.as_ref());
+        is_applicable.then_some(state.vote_ref().leader_id)
     });
-    if matches!(is_applicable.await, Ok(true))
-        && replica
+    let Ok(Some(vote)) = vote_if_applicable.await else {
+        return;
+    };
+    let (entry_count, commit) = (append.entries.len(), append.leader_commit);
+    let is_copy = !is_empty && commit.is_none();
+    let Some(leader) =
+        replica
             .restart
             .borrow()
-            .permits_unacknowledged_append(&append.vote.leader_id)
-    {
-        let (entry_count, commit) = (append.entries.len(), append.leader_commit);
-        if let Ok(Ok(_)) = replica.raft.append_entries(append).await {
-            tracing::info!(%host, entry_count, ?commit, "the replica stored an append without acknowledging it");
-        }
+            .select_append_leader(append.vote.leader_id, vote, is_copy)
+    else {
+        return;
+    };
+    append.vote = Vote::new_committed(leader.term, leader.node_id);
+    if let Ok(Ok(_)) = replica.raft.append_entries(append).await {
+        tracing::info!(%host, entry_count, ?commit, "the replica stored an append without acknowledging it");
     }
 }

@@ -5,6 +5,8 @@ use crate::failed_fsync::FsyncStall;
 use crate::proxy::Proxy;
 use crate::restarts::{assert_unavailable, list_other_hosts, wait_for_voters};
 use coravel_catalog::{CatalogAdmin, CatalogConfig};
+use coravel_catalog_raft::storage::DataDir;
+use coravel_catalog_raft::types::{ReplicaId, Vote};
 use coravel_protocol::catalog::{CatalogReply, CatalogRequest, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, Operation, Refusal, SettingName};
 use coravel_rpc::{CatalogClient, CatalogError};
@@ -344,7 +346,7 @@ async fn four_replicas_restart_beside_a_follower_that_stalls_on_an_uncommitted_e
 
 /// One follower syncs the creation of a bucket, and stalls at its next write. If that entry
 /// `is_committed`, a second follower has it too, and is rolled back with the leader.
-async fn check_entry_of_stalled_follower_is_copied(is_committed: bool) {
+async fn check_entry_of_stalled_follower_is_copied(is_committed: bool, has_later_votes: bool) {
     let mut cluster = Cluster::create();
     // The leader must outlast the copy of its disk.
     cluster.adjust_config =
@@ -384,6 +386,15 @@ async fn check_entry_of_stalled_follower_is_copied(is_committed: bool) {
         cluster.roll_back_disk(host, &format!("image{host}"));
     }
     let hosts = list_other_hosts(&followers[..1]);
+    for &host in hosts.iter().filter(|_| has_later_votes) {
+        let directory = DataDir::open(&cluster.get_data_dir(host)).unwrap();
+        let mut record = directory.load_record(CatalogHostId(host)).unwrap();
+        let candidate = ReplicaId::from_founding_host(CatalogHostId(followers[3]));
+        record.vote = record
+            .vote
+            .map(|vote| Vote::new(vote.leader_id.term + 1, candidate));
+        directory.save_record(&record).unwrap();
+    }
     hosts.iter().for_each(|&host| cluster.spawn_host(host));
     for host in hosts {
         let list_buckets = async || cluster.list_buckets_on_host(host).await.ok();
@@ -397,12 +408,17 @@ async fn check_entry_of_stalled_follower_is_copied(is_committed: bool) {
 
 #[tokio::test]
 async fn four_replicas_copy_the_uncommitted_entry_of_a_stalled_follower() {
-    check_entry_of_stalled_follower_is_copied(false).await;
+    check_entry_of_stalled_follower_is_copied(false, false).await;
 }
 
 #[tokio::test]
 async fn two_old_disks_copy_the_commit_of_a_stalled_follower() {
-    check_entry_of_stalled_follower_is_copied(true).await;
+    check_entry_of_stalled_follower_is_copied(true, false).await;
+}
+
+#[tokio::test]
+async fn four_replicas_with_later_votes_copy_the_entry_of_a_stalled_follower() {
+    check_entry_of_stalled_follower_is_copied(false, true).await;
 }
 
 /// Commits the bucket `first` on the leader and two followers, then stops those two and rolls them

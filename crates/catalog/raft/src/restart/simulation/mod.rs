@@ -69,6 +69,8 @@ pub struct Coverage {
     pub fresh_entry_count: usize,
     pub epoch_count: usize,
     pub unacknowledged_append_count: usize,
+    /// Those appends that were stored under a leader that does not exist.
+    pub late_copy_count: usize,
 }
 
 /// A log ID and a value that is unique in the run, which exposes a reused ID.

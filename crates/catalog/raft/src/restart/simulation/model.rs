@@ -237,13 +237,17 @@ impl Simulation {
                 self.apply_entries(index, commit_count);
                 return Some(Body::Acknowledge(vote, log.len()));
             }
-            Body::UnacknowledgedAppend(vote, log, commit_count)
-                if vote >= disk.vote && process.rule.permits_unacknowledged_append(&vote) =>
-            {
-                disk.vote = vote;
+            Body::UnacknowledgedAppend(leader, log, commit_count) => {
                 let get_log_id =
                     |log: &[super::Entry], count: usize| Some(log.get(count.checked_sub(1)?)?.0);
-                if get_log_id(&log, disk.log.len()) == disk.get_last_log_id() {
+                let is_extension = log.len() > disk.log.len()
+                    && get_log_id(&log, disk.log.len()) == disk.get_last_log_id();
+                let is_copy = is_extension && commit_count == 0;
+                disk.vote = process
+                    .rule
+                    .select_append_leader(leader, disk.vote, is_copy)?;
+                self.coverage.late_copy_count += usize::from(disk.vote != leader);
+                if is_extension {
                     disk.log.extend_from_slice(&log[disk.log.len()..]);
                 }
                 if get_log_id(&log, commit_count) == get_log_id(&disk.log, commit_count) {
