@@ -12,3 +12,5 @@ which answers only for all stripes together. With `n` such stripes, that is a se
 projection of 4 MB and a new format, and would not help stored data. A gateway reads the object, so an upload of it restores all six slots.
 
 **Tests.** `undecided_stripe_search`, `search_is_undecided_only_if_combinations_remain`, `segment_is_unverified_while_its_repairs_are_undecided`.
+
+**Checked** [independently](../no-fix-arguments.md#the-nodes-cannot-restore-many-interleaved-wrong-stripes): the argument covers deliberate errors only.
