@@ -3,9 +3,11 @@
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from cluster import start_cluster, wait_until
 from raw_client import RawClient
+from samples import list_keys, list_versions
 from slow_catalog import put_long_delete_markers, throttle_catalog_link
 from test_sealed_names import block_index_file, create_bucket
 
@@ -70,3 +72,28 @@ def test_sealed_bucket_is_listed_during_a_recursive_deletion():
         assert b"2019/" in response.body, response.body
         assert b"2026/" in response.body, response.body
         assert b"<Key>2019/" in first_page.body, first_page.body
+
+
+def test_scan_continues_after_a_restart():
+    """The scan takes 20 s. Keys change before and after its checkpoint while the gateway is down."""
+    with start_cluster("--gateways", 2) as cluster:
+        s3, gateway = cluster.create_client(), cluster.get_gateway(1)
+        cluster.stop_process(gateway)
+        bucket, log = create_bucket(s3), Path(gateway["log_file"])
+        for index in range(40):
+            s3.put_object(Bucket=bucket, Key=f"old/{index}")
+        put_long_delete_markers(cluster, bucket, 11)
+        config = Path(gateway["config_file"])
+        direct_config = config.read_text()
+        with throttle_catalog_link(cluster, gateway, 0, 750_000):
+            wait_until(lambda: "has stored a checkpoint" in log.read_text(), "the first checkpoint", 60)
+            cluster.stop_process(gateway)
+        for index in range(20):
+            s3.delete_object(Bucket=bucket, Key=f"old/{index}")
+            s3.put_object(Bucket=bucket, Key=f"new/{index}")
+        config.write_text(direct_config)
+        cluster.start_process(gateway)
+        other = cluster.create_client(1)
+        assert list_keys(other, bucket) == list_keys(s3, bucket)
+        assert list_versions(other, bucket, "DeleteMarkers") == list_versions(s3, bucket, "DeleteMarkers")
+        assert "continues from its checkpoint" in log.read_text()

@@ -28,9 +28,43 @@ const STATES: TableDefinition<[u8; 16], RawBytes> = TableDefinition::new("states
 pub(crate) struct IndexState {
     #[n(0)]
     pub cursor: FeedCursor,
-    /// `None` once the index is complete. Only release 0.9 continues a scan, after this kind and key.
+    /// `None` once the index is complete. Only release 0.9 continues a scan after this kind and key.
     #[n(1)]
     pub scan: Option<(KeyKind, String)>,
+    /// Release 0.9 removes it when it continues the scan.
+    #[n(2)]
+    pub checkpoint: Option<ScanCheckpoint>,
+}
+
+/// The stored runs have every key that the scan has read outside of `ranges`.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct ScanCheckpoint {
+    #[n(0)]
+    pub ranges: Vec<KeyRange>,
+    #[n(1)]
+    pub run_count: u32,
+}
+
+/// Sealed keys of one kind.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct KeyRange {
+    #[n(0)]
+    pub kind: KeyKind,
+    #[n(1)]
+    pub start_after: String,
+    /// Inclusive.
+    #[n(2)]
+    pub end: Option<String>,
+}
+
+impl IndexState {
+    pub fn create_unfinished(cursor: FeedCursor, checkpoint: Option<ScanCheckpoint>) -> Self {
+        Self {
+            cursor,
+            scan: Some((KeyKind::ALL[0], String::new())),
+            checkpoint,
+        }
+    }
 }
 
 pub(crate) struct Indexes {
@@ -242,6 +276,7 @@ impl IndexState {
         Self {
             cursor: FeedCursor { position, sequence },
             scan: None,
+            checkpoint: None,
         }
     }
 }

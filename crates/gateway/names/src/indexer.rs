@@ -2,7 +2,7 @@
 
 use crate::database::IndexDatabase;
 use crate::index::{IndexState, Indexes, RowKey, build_row_key};
-use crate::scanner::{ScanPage, Scanner};
+use crate::scanner::{ScanPage, ScanPosition, Scanner};
 use crate::sorter::Sorter;
 use crate::translator::SealedBucket;
 use crate::{NameError, Result};
@@ -153,8 +153,9 @@ impl Indexer {
         let read_state =
             move |indexes: &Indexes| Ok(indexes.open_reader(id)?.map(|reader| reader.state));
         let state = self.database.run_job(read_state).await?;
-        let Some(state) = state.filter(|state| state.scan.is_none()) else {
-            return self.build_index(bucket).await.map(|()| false);
+        let state = match state {
+            Some(state) if state.scan.is_none() => state,
+            state => return self.build_index(bucket, state).await.map(|()| false),
         };
         let query = bucket.build_read_query(state.cursor);
         let mut batch = self.catalog.run_query(query).await?;
@@ -165,35 +166,42 @@ impl Indexer {
         Ok(is_current)
     }
 
-    /// Replaces the index by the result of a scan. Leaves none if the database is replaced meanwhile.
-    async fn build_index(&self, bucket: &Arc<SealedBucket>) -> Result<()> {
-        let (id, mut scanner) = (bucket.name_key.get_id(), Scanner::new());
+    /// Continues the scan from the checkpoint of `state`, or replaces the index by the result of a
+    /// new one. Leaves none if the database is replaced meanwhile.
+    async fn build_index(
+        &self,
+        bucket: &Arc<SealedBucket>,
+        state: Option<IndexState>,
+    ) -> Result<()> {
+        let id = bucket.name_key.get_id();
+        let state = state.filter(|state| state.checkpoint.is_some());
+        let position = state.clone().and_then(|state| {
+            Some(ScanPosition {
+                cursor: state.cursor,
+                ranges: state.checkpoint?.ranges,
+            })
+        });
+        if position.is_some() {
+            tracing::info!(name_key_id = %id, "the scan continues from its checkpoint");
+        }
+        let mut scanner = position.map_or_else(Scanner::new, Scanner::from_position);
         let mut pages = scanner.read_pages(&self.catalog, bucket).await?;
-        let get_cursor = |scanner: &Scanner| scanner.cursor.expect("the first round sets it");
-        let first_state = IndexState {
-            cursor: get_cursor(&scanner),
-            scan: Some((KeyKind::ALL[0], String::new())),
+        let state = match state {
+            Some(state) => state,
+            None => self.create_index(id, scanner.get_position().cursor).await?,
         };
-        let state = first_state.clone();
-        let create_index = move |indexes: &Indexes| {
-            if indexes.open_reader(id)?.is_some() {
-                indexes.remove_index(id)?;
-            }
-            indexes.update_index(id, None, &state, [])?;
-            Ok(Sorter::new(id, state))
-        };
-        let mut sorter = self.database.run_job(create_index).await?;
+        let mut sorter = Sorter::new(id, state);
         while !pages.is_empty() {
             // After `try_join!`, a job of this build could add a run to the next one.
-            let (result, next_pages) = tokio::join!(
-                self.add_pages(bucket, sorter, pages),
-                scanner.read_pages(&self.catalog, bucket)
-            );
+            let addition = self.add_pages(bucket, sorter, pages, scanner.get_position());
+            let (result, next_pages) =
+                tokio::join!(addition, scanner.read_pages(&self.catalog, bucket));
             let Some(next_sorter) = result? else {
                 return Ok(());
             };
             (sorter, pages) = (next_sorter, next_pages?);
         }
+        let unfinished_state = sorter.get_state().clone();
         let mut sorter = Some(sorter);
         while let Some(mut owned) = sorter {
             let merge_keys =
@@ -201,14 +209,28 @@ impl Indexer {
             sorter = self.database.run_job(merge_keys).await?;
         }
         let state = IndexState {
-            cursor: get_cursor(&scanner),
+            cursor: scanner.get_position().cursor,
             scan: None,
+            checkpoint: None,
         };
         let complete_index = move |indexes: &Indexes| {
-            indexes.update_index(id, Some(&first_state), &state, [])?;
+            indexes.update_index(id, Some(&unfinished_state), &state, [])?;
             indexes.flush_updates()
         };
         self.database.run_job(complete_index).await
+    }
+
+    /// Replaces the index `id` by an empty one whose scan starts at `cursor`, and returns its state.
+    async fn create_index(&self, id: NameKeyId, cursor: FeedCursor) -> Result<IndexState> {
+        let create_index = move |indexes: &Indexes| {
+            if indexes.open_reader(id)?.is_some() {
+                indexes.remove_index(id)?;
+            }
+            let state = IndexState::create_unfinished(cursor, None);
+            indexes.update_index(id, None, &state, [])?;
+            Ok(state)
+        };
+        self.database.run_job(create_index).await
     }
 
     /// Returns `None` if the index has been removed.
@@ -217,14 +239,16 @@ impl Indexer {
         bucket: &Arc<SealedBucket>,
         mut sorter: Sorter,
         pages: Vec<ScanPage>,
+        position: ScanPosition,
     ) -> Result<Option<Sorter>> {
         let jobs = pages.into_iter().map(|page| {
             let bucket = bucket.clone();
             self.database.run_job(move |_| Ok(bucket.open_page(page)))
         });
         let keys = Vec::from_iter(try_join_all(jobs).await?.into_iter().flatten());
-        let add_keys =
-            move |indexes: &Indexes| Ok(sorter.add_keys(indexes, keys)?.then_some(sorter));
+        let add_keys = move |indexes: &Indexes| {
+            Ok(sorter.add_keys(indexes, keys, position)?.then_some(sorter))
+        };
         self.database.run_job(add_keys).await
     }
 }

@@ -1,6 +1,7 @@
 //! Reads all sealed keys of a bucket, several ranges at a time.
 
 use crate::Result;
+use crate::index::KeyRange;
 use crate::translator::SealedBucket;
 use coravel_protocol::names::{FeedCursor, KeyKind, KeyScan};
 use coravel_protocol::query::ScanSealedKeys;
@@ -29,18 +30,16 @@ fn choose_query_count(query_count: usize, duration: Duration) -> usize {
 /// Sealed keys of one kind.
 pub(crate) type ScanPage = (KeyKind, Vec<String>);
 
-#[derive(Debug, PartialEq)]
-struct KeyRange {
-    kind: KeyKind,
-    start_after: String,
-    /// Inclusive.
-    end: Option<&'static str>,
+/// What a `Scanner` needs to continue after the pages that it has returned.
+pub(crate) struct ScanPosition {
+    pub cursor: FeedCursor,
+    pub ranges: Vec<KeyRange>,
 }
 
 pub(crate) struct Scanner {
     /// Its sequence precedes every page, so the feed has each key that the scan misses. Its
     /// position follows every page, so a catalog that has lost the state of one refuses it.
-    pub cursor: Option<FeedCursor>,
+    cursor: Option<FeedCursor>,
     ranges: VecDeque<KeyRange>,
     query_count: usize,
 }
@@ -59,7 +58,23 @@ impl Scanner {
         }
     }
 
-    /// Returns the pages of one round of queries, or none at the end. Sets `cursor`.
+    pub fn from_position(position: ScanPosition) -> Self {
+        Self {
+            cursor: Some(position.cursor),
+            ranges: position.ranges.into(),
+            query_count: 1,
+        }
+    }
+
+    /// Call after `read_pages`.
+    pub fn get_position(&self) -> ScanPosition {
+        ScanPosition {
+            cursor: self.cursor.expect("the first round sets it"),
+            ranges: self.ranges.clone().into(),
+        }
+    }
+
+    /// Returns the pages of one round of queries, or none at the end.
     pub async fn read_pages(
         &mut self,
         catalog: &CatalogClient,
@@ -137,7 +152,7 @@ impl Scanner {
         let Some(mut start_after) = keys.last().cloned() else {
             return keys;
         };
-        if let Some(end) = end.filter(|&end| *start_after > *end) {
+        if let Some(end) = end.as_deref().filter(|&end| *start_after > *end) {
             keys.retain(|key| **key <= *end);
             return keys;
         }
@@ -147,7 +162,7 @@ impl Scanner {
                     self.ranges.push_back(KeyRange {
                         kind,
                         start_after: std::mem::replace(&mut start_after, bound.into()),
-                        end: Some(bound),
+                        end: Some(bound.into()),
                     });
                 }
             }
