@@ -18,8 +18,8 @@ const MAX_QUERY_COUNT: usize = QUARTER_BOUNDS.len() + 1;
 const MIN_DIVIDED_KEY_COUNT: usize = 512;
 /// A scan ends after so many consecutive rounds in which the catalog was unavailable.
 const MAX_FAILED_ROUND_COUNT: usize = 3;
-/// Half of a query's timeout. The queries of a round share one link, so they time out together.
-const MAX_ROUND_DURATION: Duration = Duration::from_secs(5);
+/// The gateway's other queries share the link with a round, and wait behind its replies.
+const MAX_ROUND_DURATION: Duration = Duration::from_millis(500);
 
 /// Returns the size of the round after one of `query_count` queries that took `duration`.
 fn choose_query_count(query_count: usize, duration: Duration) -> usize {
@@ -187,8 +187,8 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     #[test]
-    fn round_fits_its_timeout_on_a_slow_link() {
-        for (page_ms, expected_count) in [(0, 4), (1000, 4), (2000, 2), (4200, 1), (9000, 1)] {
+    fn round_stays_short_on_a_slow_link() {
+        for (page_ms, expected_count) in [(0, 4), (100, 4), (200, 2), (1000, 1), (9000, 1)] {
             for query_count in 1..=MAX_QUERY_COUNT {
                 let duration = Duration::from_millis(page_ms * query_count as u64);
                 assert_eq!(choose_query_count(query_count, duration), expected_count);
