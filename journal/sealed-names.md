@@ -94,6 +94,10 @@ Three alternating runs of one release build on a 32-core AMD EPYC with tmpfs. Th
 | 0.3 MB GET per second | 9,087, 10,198, 10,604 | 9,938, 10,501, 10,582 |
 | Loaded rebuild, GB/s | 0.87, 0.97, 1.13 | 0.98, 1.00, 1.14 |
 
+A second attempt, with the default from the finalization of level 10, passed all of `tests/s3`. It failed `full_catalog_with_long_keys`: with a sealed bucket, the catalog
+was still full 20 s after the deletion of every object, and with a plain one it recovered in 5.6 s. The probable cause, from reading, is the feed, which keeps the key of each PUT
+and each deletion for `tombstone_retention`. A full catalog could trim the feed early, since a gap only causes a scan. That is untried, and the default waits for it.
+
 ## Mistakes found on the way
 
 - Running all of `tests/s3` with sealed buckets found one failure. A bucket that is created again inherits the deletion markers of its predecessor, and under another
