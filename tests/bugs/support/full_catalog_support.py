@@ -9,10 +9,11 @@ from harness import MIB, Cluster, log_message, wait_until
 # The default of storage.reserved_bytes on a file system of 96 MiB.
 RESERVED_BYTES = 24 * MIB
 SHORTAGE_BYTES = MIB // 4
+LOCATION_DOCUMENT = "<CreateBucketConfiguration><LocationConstraint>{}</LocationConstraint></CreateBucketConfiguration>"
 REFUSAL_MESSAGE = "disks are almost full"
 
 
-def is_recovery_blocked(object_count, key_length, headers, deletion_timeout_s):
+def is_recovery_blocked(object_count, key_length, headers, deletion_timeout_s, location=None):
     def format_key(index):
         return str(index).zfill(key_length)
 
@@ -30,7 +31,8 @@ def is_recovery_blocked(object_count, key_length, headers, deletion_timeout_s):
             cluster.mount_tmpfs(name, "96m")
             cluster.start_process(name)
         client = cluster.create_client()
-        assert wait_until(lambda: client.send_request("PUT", "/scans/")[0] == 200, 60) is not None
+        body = location and LOCATION_DOCUMENT.format(location).encode()
+        assert wait_until(lambda: client.send_request("PUT", "/scans/", body)[0] == 200, 60) is not None
         pool = ThreadPoolExecutor(8)
         try:
             results = pool.map(lambda key: put_object(cluster, key), range(object_count))

@@ -1,0 +1,10 @@
+"""Deleting every object of a sealed bucket must end the refusals of a full catalog. Needs root."""
+
+from full_catalog_support import is_recovery_blocked
+from harness import run_case
+
+run_case(
+    lambda: is_recovery_blocked(
+        object_count=3000, key_length=190, headers={}, deletion_timeout_s=120, location="sealed-names"
+    )
+)
