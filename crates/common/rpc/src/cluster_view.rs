@@ -148,6 +148,11 @@ impl ClusterView {
         receiver
     }
 
+    /// Returns the error once the catalog has sent a map of an unsupported feature level.
+    pub fn get_level_error(&self) -> Option<coravel_types::UnsupportedLevel> {
+        self.0.watcher.get_level_error()
+    }
+
     /// Returns a map that includes `expected`.
     pub async fn wait_for_version(
         &self,

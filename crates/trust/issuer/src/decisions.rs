@@ -59,6 +59,11 @@ impl Issuer {
         Ok(Authority::load(&self.config.issuer.authority_dir)?)
     }
 
+    /// Fails once the issuer cannot read the revocations because of the cluster's feature level.
+    pub fn check_feature_level(&self) -> Result<(), IssuerError> {
+        Ok(self.view.get_level_error().map_or(Ok(()), Err)?)
+    }
+
     pub fn renew_own_certificate(&self) -> Result<(), IssuerError> {
         let endpoint = self.view.get_endpoint();
         let keys = endpoint.get_credentials().get_private_keys().clone();

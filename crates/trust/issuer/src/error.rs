@@ -7,6 +7,8 @@ use std::{io, net::SocketAddr};
 
 #[derive(Debug, thiserror::Error)]
 pub enum IssuerError {
+    #[error(transparent)]
+    UnsupportedLevel(#[from] coravel_types::UnsupportedLevel),
     #[error("the token is unknown or has expired; create another with `coravel issuer token`")]
     InvalidToken,
     #[error("the token has been used by {host:?}; create another with `coravel issuer token`")]

@@ -22,10 +22,12 @@ const RECEIVE_TIMEOUT: Duration = Duration::from_secs(10);
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const OWN_RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
+const LEVEL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 type RequestCounters = Family<[(&'static str, &'static str); 1], Counter>;
 
-/// Serves until the future is dropped. Every reply follows its durable record.
+/// Serves until the future is dropped, or the cluster's feature level is unsupported. Every reply
+/// follows its durable record.
 pub async fn run_issuer(
     config: IssuerConfig,
     metrics: MetricsRegistry,
@@ -42,8 +44,10 @@ pub async fn run_issuer(
 
     let mut connections = JoinSet::new();
     let mut renewals = interval(OWN_RENEWAL_INTERVAL);
+    let mut level_checks = interval(LEVEL_CHECK_INTERVAL);
     loop {
         tokio::select! {
+            _ = level_checks.tick() => issuer.check_feature_level()?,
             Some(_) = connections.join_next() => {}
             _ = renewals.tick() => {
                 if let Err(error) = issuer.renew_own_certificate() {
