@@ -3,7 +3,7 @@
 //! What openraft calls building a snapshot is only a checkpoint here: it makes the applied state
 //! durable and copies nothing. A snapshot for another replica is a read transaction.
 
-use super::{ChainHash, run_blocking};
+use super::{ChainHash, WriterThreads, run_blocking};
 use crate::ReplicaError;
 use crate::restart::Epoch;
 use crate::types::{
@@ -180,6 +180,7 @@ pub struct StateStore {
     awaited_index: watch::Sender<u64>,
     /// At most one flush of the state machine's write buffer.
     flushes: JoinSet<Result<(), ReplicaError>>,
+    writer_threads: WriterThreads,
 }
 
 impl StateStore {
@@ -193,6 +194,7 @@ impl StateStore {
             applied_sender,
             awaited_index: watch::Sender::new(0),
             flushes: JoinSet::new(),
+            writer_threads: WriterThreads::default(),
         })
     }
 
@@ -209,6 +211,10 @@ impl StateStore {
         self.awaited_index.clone()
     }
 
+    pub fn get_writer_threads(&self) -> WriterThreads {
+        self.writer_threads.clone()
+    }
+
     /// Lets entries accumulate for the next transaction, unless a read needs them.
     async fn pause_applying(&self) {
         let applied_index = self.applied.last_applied.map(|log_id| log_id.index);
@@ -223,9 +229,9 @@ impl StateStore {
             result.map_err(ReplicaError::from_cause)??;
         }
         if self.flushes.is_empty() && self.state.is_flush_due() {
-            let state = self.state.clone();
+            let (state, threads) = (self.state.clone(), self.get_writer_threads());
             self.flushes.spawn(run_blocking(move || {
-                state.flush_buffer(Durability::Deferred)
+                threads.run_as_writer(|| state.flush_buffer(Durability::Deferred))
             }));
         }
         Ok(())
@@ -253,8 +259,10 @@ impl RaftStateMachine<TypeConfig> for StateStore {
     {
         let (entries, responders): (Vec<_>, Vec<_>) = entries.try_collect().await?;
         let (state, mut applied) = (self.state.clone(), self.applied.clone());
+        let threads = self.get_writer_threads();
         let apply = move || {
-            apply_entries(&state, &mut applied, &entries).map(|outcomes| (applied, outcomes))
+            let result = threads.run_as_writer(|| apply_entries(&state, &mut applied, &entries));
+            result.map(|outcomes| (applied, outcomes))
         };
         let (applied, outcomes) = run_blocking(apply).await.map_err(io::Error::other)?;
         self.publish_applied(applied);
@@ -273,6 +281,7 @@ impl RaftStateMachine<TypeConfig> for StateStore {
         Checkpoint {
             state: self.state.clone(),
             meta: self.applied.to_snapshot_meta(),
+            writer_threads: self.get_writer_threads(),
         }
     }
 
@@ -321,14 +330,17 @@ impl RaftStateMachine<TypeConfig> for StateStore {
 pub struct Checkpoint {
     state: StateMachine,
     meta: SnapshotMeta,
+    writer_threads: WriterThreads,
 }
 
 impl RaftSnapshotBuilder<TypeConfig> for Checkpoint {
     type SnapshotData = SnapshotData;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let state = self.state.clone();
-        let flush = run_blocking(move || state.flush_buffer(Durability::Immediate));
+        let (state, threads) = (self.state.clone(), self.writer_threads.clone());
+        let flush = run_blocking(move || {
+            threads.run_as_writer(|| state.flush_buffer(Durability::Immediate))
+        });
         flush.await.map_err(io::Error::other)?;
         Ok(Snapshot {
             meta: self.meta.clone(),

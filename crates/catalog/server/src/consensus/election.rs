@@ -8,6 +8,7 @@ use crate::internal::{HostProbe, PeerRequest};
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::restart::Epoch;
+use coravel_catalog_raft::storage::WriterThreads;
 use coravel_catalog_raft::types::{LeaderId, Vote};
 use coravel_types::CatalogHostId;
 use futures::future::join_all;
@@ -159,7 +160,10 @@ impl StallDetector {
 /// Hands leadership over when committed entries wait for the state machine, as they do behind a
 /// checkpoint on a slow disk. Heartbeats need no disk, so no follower would start an election.
 /// The successor must have applied more, because a load or a fault that all share would stall it too.
-pub async fn watch_apply_progress(replica: Arc<Replica>) -> Result<(), ReplicaError> {
+pub async fn watch_apply_progress(
+    replica: Arc<Replica>,
+    writer_threads: WriterThreads,
+) -> Result<(), ReplicaError> {
     let election_timeout = replica.config.replication.election_timeout;
     let (mut previous_index, mut detector) = (None, StallDetector::default());
     loop {
@@ -170,6 +174,10 @@ pub async fn watch_apply_progress(replica: Arc<Replica>) -> Result<(), ReplicaEr
             && applied_index == previous_index
             && applied_index < committed.index();
         previous_index = applied_index;
+        // The gateways' requests take the leader's CPU time, and would follow it to its successor.
+        if is_stalled && writer_threads.has_runnable_thread() {
+            continue;
+        }
         match detector.record_check(is_stalled, Instant::now()) {
             StallAction::Wait => {}
             StallAction::ListFasterHosts => {

@@ -8,6 +8,7 @@ mod backups;
 mod clock;
 mod cluster;
 mod corruption;
+mod cpu_starvation;
 mod disk_limits;
 mod failed_fsync;
 mod failover;
