@@ -103,19 +103,101 @@ handover also went to a voter that had merely finished the same entry first, hen
 
 With slow disks each entry waited 3 s for its predecessor and 3 s for itself, so it missed the fixed timeout of 5 s, and was appended again.
 
+## The second version
+
+It changes no message and no order rule.
+
+| Mechanism | Where |
+|---|---|
+| The stall detector does not count a check at which a thread that writes the state is runnable ([bug 1560](bugs/bug-1560-starved-leader-hands-over.md)) | `writer_threads.rs` |
+| A queue that overflows a lowered limit starts its newest write, and refuses those that have waited 100 ms ([bug 1561](bugs/bug-1561-hot-keys-under-overload.md)) | `queue.rs` |
+| For 5 s after a fence has refused a write, a ticket that takes 100 ms longer than the fastest is a signal | `leader_load.rs` |
+| A write raises the limit when it is stored, instead of at its ticket. The first refusal is a signal if a quarter of the nodes are busy ([bug 1562](bugs/bug-1562-limit-overshoots-nodes.md)) | The client's `admission.rs`, `busy_nodes.rs` |
+
+### Each option by itself
+
+One build with switches, on an AMD EPYC VM with nothing else. Four cases ran at once, each on 8 cores, for 25 s, on tmpfs. Each figure is one run, and peaks varied by a quarter.
+
+| Case | Option | Goodput | Refusals' p99, s | Wait for the start; for the ticket: p90, ms |
+|---|---|---|---|---|
+| Hot keys | None | 41%, 49%, 48% | 5.4, 3.8, 3.8 | 1,125 to 2,403; 345 to 478 |
+| | Waiters expire after 100 ms | 64% | 3.7 | 488; 433 |
+| | That, and the newest starts first | 62% | 3.7 | 554; 397 |
+| | Both, and the leader signals at 128 streams and 30 ms | 93% | 1.0 | 226; 94 |
+| | Both, and a ticket of over 150; 100 ms is a signal | 82%; 101% | 1.0; 0.8 | 200; 110, and 309; 109 |
+| Catalog, new keys | None | 98% | 0.7 | 1,492; 375 |
+| | Both, and the leader's earlier signal | **89%** | 0.8 | 435; 180 |
+| | Both, and a ticket of over 150 ms is a signal | **85%** | 0.7 | 323; 161 |
+| Nodes | None | 84% | 0.003 | |
+| | The limit grows with stored writes | 87% | 0.004 | |
+| | The first refusal is a signal | 85% | 0.003 | |
+| | A refused segment does not count in its run; with the first option too | 87%; 83% | 0.003 | |
+| | All three | 98% | 0.003 | |
+| | The first two, and the new queue | 99% | 0.8 | |
+
+A short queue alone is not enough, because the ticket waits too. A short ticket costs new keys a tenth of their goodput, probably because log entries shrink. So it is required only
+while writes conflict. Starting the newest first shows no gain at five times the capacity; it is kept because at twice the capacity the oldest would wait for half of a write's duration.
+The runs' count was a wrong guess, and was dropped.
+
+### Before and after
+
+Three alternating runs of `measure_overload.py` in the same layout, for 60 s, or 25 s for the gateway. **Other tenants took 5 to 7% of the VM's CPU time in the first pair**, and the peaks before
+and after one overload differed by up to two times. Goodput is relative to the higher, so the catalog's figures are low on both sides.
+
+| Bottleneck | Goodput before | After | Refusals' p99 before, s | After | Normal after, s: before; after | Elections before; after |
+|---|---|---|---|---|---|---|
+| Catalog, hot keys | 28%, 36%, 37% | 68%, 67%, 84% | 10.6, 5.6, 4.1 | 1.7, 1.4, 1.1 | 4, 4, 2; 1, 1, 1 | 1, 0, 1; none |
+| Catalog, new keys | 61%, 70%, 76% | 72%, 83%, 88% | 1.1, 0.6, 3.5 | 1.0, 0.9, 2.2 | 3, 2, 2; 3, 1, 2 | None |
+| Nodes with 20 ms syncs | 87%, 93%, 99% | 100%, 102%, 98% | Under 0.03 | 0.5 | 8, 2, 1; 0 | None |
+
+The nodes' gain is within the spread of the old runs. It is in the first 5 s, which had 258 to 292 PUTs a second and now have 362 to 451, and in the successes' p99, which fell from 8 s to 2.5 s.
+No write failed for busy nodes, against 17 to 74. **The cost:** the median refusal takes 0.12 to 0.22 s instead of a few milliseconds, and most have had their signature checked.
+The closed loops of 2,048 clients, which precede each overload, reached 961, 1,502 and 2,228 PUTs a second of hot keys before, and 1,131, 1,391 and 1,545 after. That may be a loss, and is within the spread.
+
+That version measured the tickets in the client. The final one does so in `leader_load.rs`, and had three more alternating runs of 30 s, with two clusters for hot keys. Other tenants took 8% in one of its runs.
+
+| Bottleneck | Goodput before | After | Refusals' p99 before, s | After | Elections before; after |
+|---|---|---|---|---|---|
+| Catalog, hot keys | 35%, 31%, 58%, 37%, 37%, 40% | 72%, 61%, 92%, 61%, 102%, 78% | 3.9 to 8.4 | 0.9 to 2.6 | One; none |
+| Catalog, new keys | 67%, 82%, 70% | **59%**, 80%, 99% | 6.9, 1.2, 0.8 | **11.8**, 0.9, 1.2 | None |
+| Nodes with 20 ms syncs | 86%, 95%, 82% | 88%, 101%, 97% | 0.004 | 0.7 to 0.8 | None |
+
+The nodes' latency was normal after 2, 9 and 1 s before, and after 7, 2 and 9 s now. The hot keys' closed loops reached 1,155 to 3,010 PUTs a second before, and 1,230 to 3,254 now.
+
+### A gateway's own CPU
+
+**Not fixed.** If a refusal costs the fraction f of a success, and all are prompt, goodput at five times the capacity is (1 - 5f) / (1 - f). 90% needs f = 2.4%, or 13 µs beside a PUT of 540 µs.
+A C program that only reads each request and writes a fixed 503, in batches on one `epoll` thread, needs 11 to 16 µs on the same VM. So the two system calls use the whole budget, before any
+parsing, TLS or audit record.
+
+| Refusals | Goodput | Their p99, s | Normal after, s | Cost of one, from the lost goodput |
+|---|---|---|---|---|
+| At most 2,000 a second, as released | 49 to 58% | 27 to 42 | Over 12 | About 200 µs, on 6,000 connections |
+| That, and the audit thread waits 2 ms after a refusal's record | 51%, 62%, 65% | 33 to 42 | Over 12 | About 180 µs |
+| Not paced | 2% | 2.0 | 1 | 110 µs |
+| Not paced, and the audit thread preempts no other | 22% | 0.7 | 1 | About 100 µs |
+| That, and 128; 32 refusals per round of the scheduler | 21%; 34% | 0.7; 6.6 | 1; 7 | |
+
+None was kept. Prompt refusals would cost two thirds of the remaining goodput, and a client that retries at once would take it from other keys too. The long waits are in the load generator's queue for one of its
+6,000 connections; a request that has one waits 3 s. The profile is flat: 18% in glibc's allocator, 10% in context switches, 11% on the audit thread, and no function of the gateway above 1%.
+A loop below hyper for the connections of a refused key might reach 30 µs and 75%, by extrapolation. It would be a second HTTP server, and was not built.
+
+### Large PUTs of one key
+
+`test_saturated_gateway_accepts_large_overwrites_of_one_key` still fails, and nothing was tried, for this reason. Let two uploads stall at time 0 and end at 1 s and 1.1 s. The gateway observes the same if the second
+one's client left at time 0 with its body in a proxy, and the first one's client sent its body afterwards. The second must then not undo the first ([bug 1492](bugs/bug-1492-send-times-undid-an-upload.md)), and the reverse order
+has the same counterexample. So one must be refused, or acknowledged without effect, which was wrong beside conditions. Only a gateway that reads every body without a stall avoids that, and a saturated one cannot.
+
 ## What remains
 
-- **Nodes signal only by refusing.** The limits therefore settle where some attempts are refused, and overshoot in the first 10 s. A mark on an acknowledgement
-  would precede that, and needs a new reply. It was not tried.
-- **The stall detector can still hand over.** With five replicas on one CPU of a busy machine, the leader applied nothing for the detector's time, while a follower
-  did. 48 writes failed with 503. Whether an entry or the scheduler held it was not isolated.
-- **Hot keys.** Under overload a write waits longer than the fence's tolerance, so a later write of its key refuses it after its upload. Those refusals were half as many
-  as the successes, and take seconds. A shorter queue might avoid some, and was not tried.
-- **Tickets raise the limit while nodes are the bottleneck.** With 0.3 MB objects it reached 512 on saturated CPUs, and busy nodes did not lower it within 10 s.
-- **A gateway's own CPU.** From the lost goodput, a refusal costs about 230 µs, and a 1 KiB PUT 520. 90% at five times the capacity would need 13 µs. The pacer's 2,000
-  refusals a second take 45% of the core, and the other 6,000 wait for a connection.
-- **The start of an overload.** The 256 writes that wait at each gateway, or 25 s of large transfers, look like a burst, and keep their positions. Below 26 writes a
-  second per gateway, some of them reach the timeout of 10 s.
+- **Hot keys miss the goal.** Fences still refuse one write for every 10 to 15 successes, and those refusals take over 1 s.
+- **The leader's signal can be absent.** In the first run with new keys of the last table, on both sides, the observed gateway's limit stayed at 512 for 10 s or more. The backlog may wait in sockets, where
+  the leader does not count it. That was not isolated.
+- **A gateway's own CPU**, as above. The pacer's rate is fixed, so on a gateway that got a third of a core the refusals took all of it, and one PUT a second succeeded for 10 s.
+- **Reads** were not changed or measured again.
+- **Nodes signal only by refusing.** A mark on an acknowledgement would precede that, and needs a new reply. It was not tried.
+- **Objects of 0.3 MB on saturated CPUs** were not measured again.
+- **The start of an overload.** The writes that wait at each gateway look like a burst until its queue overflows, so their refusals are late.
 - **An overflow can outlast its cause.** A client with over 1.5 times as many threads as the limit sustains it by its retries.
 - **An overwrite of a large object counts only its new segments.**
 - **A hospital's reads** share the gateways' runtime and its memory quota without a fair queue, and nodes' queries share Raft's runtime.

@@ -8,5 +8,5 @@ fastest while the leader answered nothing.
 
 **Fix.** The limit starts at 32, and only replies raise it ([overload](../overload.md)). The same load then had 1,723 PUTs a second, no leader change and no 500. A second run had 1,342, no 500, and [one handover](../overload.md#what-remains).
 
-**Tests.** `limit_grows_with_replies_and_not_with_time`, `idle_gateway_starts_more_writes_once_the_leader_issues_a_ticket` and
+**Tests.** `limit_grows_with_replies_and_not_with_time`, `idle_gateway_starts_more_writes_once_one_has_its_ticket_and_is_stored` and
 `slow_start_admits_as_many_requests_in_a_stall_as_the_whole_capacity`.

@@ -6,5 +6,5 @@
 
 **Fix.** A queue that has overflowed stays short while refusals continue ([overload](../overload.md)). A refused body of at most 64 KiB that was sent without `Expect` is discarded.
 
-**Tests.** `queue_that_has_overflowed_stays_short_and_keeps_the_server_busy`, `client_with_256_threads_is_never_refused_and_an_overflow_ends` and
+**Tests.** `congested_queue_that_has_overflowed_starts_no_old_request_and_keeps_the_server_busy`, `client_with_256_threads_is_never_refused_and_an_overflow_ends` and
 `test_refusal_of_a_small_put_keeps_its_connection`.

@@ -30,7 +30,8 @@ const MIN_OVERFLOW_REFUSAL_COUNT: usize = 256;
 /// Such an overflow ends after this long without a refusal.
 const OVERFLOW_DURATION: Duration = Duration::from_secs(2);
 /// Meanwhile a request is refused if the oldest has waited this long, and half of the tenant's running
-/// weight waits. That much replaces the requests that end together.
+/// weight waits. That much replaces the requests that end together. Under a congested limit the oldest
+/// is refused instead, and the newest starts first: a write that has waited fails if its key has changed.
 const MAX_OVERFLOW_AGE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug)]
@@ -45,7 +46,8 @@ pub struct QueueLimits {
     pub min_waiting_count: usize,
 }
 
-/// Starts the oldest request of the tenant with the least running weight. Clones share the queue.
+/// Starts the oldest request of the tenant with the least running weight, but see `MAX_OVERFLOW_AGE`.
+/// Clones share the queue.
 #[derive(Clone)]
 pub struct FairQueue(Arc<Mutex<QueueState>>);
 
@@ -55,6 +57,8 @@ struct QueueState {
     adaptive_limit: Option<AdaptiveLimit>,
     running_weight: usize,
     next_id: u64,
+    /// The refused waiters whose permits still exist, each with the time that it waited.
+    expired_waiters: BTreeMap<u64, Duration>,
     /// Only the tenants that have running weight or waiters.
     tenants: BTreeMap<Tenant, TenantState>,
 }
@@ -69,6 +73,8 @@ struct TenantState {
     waiting_weight: usize,
     /// The last refusal of an overflow. See `MIN_OVERFLOW_WAITING_COUNT`.
     overflowed_at: Option<Instant>,
+    /// Whether the last arrival met an overflow under a congested limit.
+    starts_newest: bool,
     /// The last refusal, and the number of refusals since a pause of `OVERFLOW_DURATION`.
     refusals: Option<(Instant, usize)>,
     /// The bytes of all calls of `record_progress`.
@@ -76,6 +82,29 @@ struct TenantState {
 }
 
 impl TenantState {
+    /// Returns whether enough requests wait to replace the running ones that end together.
+    fn has_enough_waiters(&self) -> bool {
+        2 * self.waiting_weight >= self.running_weight
+    }
+
+    /// Refuses the waiters that are older than `MAX_OVERFLOW_AGE`, until an arrival may wait.
+    fn expire_waiters(&mut self, expired_waiters: &mut BTreeMap<u64, Duration>, now: Instant) {
+        while self.has_enough_waiters()
+            && let Some((&id, oldest)) = self.waiters.first_key_value()
+            && now - oldest.queued_at > MAX_OVERFLOW_AGE
+        {
+            expired_waiters.insert(id, now - oldest.queued_at);
+            self.overflowed_at = Some(now);
+            self.wake_waiter(id);
+        }
+    }
+
+    fn wake_waiter(&mut self, id: u64) {
+        if let Some(waker) = self.remove_waiter(id).and_then(|waiter| waiter.waker) {
+            waker.wake();
+        }
+    }
+
     fn remove_waiter(&mut self, id: u64) -> Option<Waiter> {
         let waiter = self.waiters.remove(&id)?;
         self.waiting_size -= u128::from(waiter.size);
@@ -107,15 +136,20 @@ impl QueueState {
         let Some(tenant) = self.tenants.get_mut(tenant) else {
             return Ok(());
         };
+        let is_overflowing =
+            (tenant.overflowed_at).is_some_and(|time| now - time < OVERFLOW_DURATION);
+        let is_congested = (self.adaptive_limit.as_ref()).is_some_and(AdaptiveLimit::is_congested);
+        tenant.starts_newest = is_overflowing && is_congested;
+        if tenant.starts_newest {
+            tenant.expire_waiters(&mut self.expired_waiters, now);
+        }
         let Some((_, oldest)) = tenant.waiters.first_key_value() else {
             return Ok(());
         };
         let (age, waiting_count) = (now - oldest.queued_at, tenant.waiters.len());
-        let is_overflowing =
-            (tenant.overflowed_at).is_some_and(|time| now - time < OVERFLOW_DURATION);
         let exceeds_short_queue = is_overflowing
-            && age > MAX_OVERFLOW_AGE
-            && 2 * tenant.waiting_weight >= tenant.running_weight;
+            && (age > MAX_OVERFLOW_AGE || tenant.starts_newest)
+            && tenant.has_enough_waiters();
 
         let factor = 1.0 + (MAX_PRIORITY_FACTOR - 1.0) * f64::from(priority) / f64::from(u8::MAX);
         // Slow start must not refuse what the whole capacity would have admitted.
@@ -142,13 +176,9 @@ impl QueueState {
         tenant.refusals = Some((now, refusal_count));
         let has_transfer_overflow =
             transferred_size > 0 && refusal_count >= MIN_OVERFLOW_REFUSAL_COUNT;
-        let starts_overflow = |limit: &AdaptiveLimit| {
-            waiting_count >= MIN_OVERFLOW_WAITING_COUNT || limit.is_congested()
-        };
-        if is_overflowing
-            || has_transfer_overflow
-            || self.adaptive_limit.as_ref().is_some_and(starts_overflow)
-        {
+        let has_write_overflow =
+            self.adaptive_limit.is_some() && waiting_count >= MIN_OVERFLOW_WAITING_COUNT;
+        if is_overflowing || is_congested || has_transfer_overflow || has_write_overflow {
             tenant.overflowed_at = Some(now);
         }
         Err(Overloaded::QueueAge { age })
@@ -172,7 +202,11 @@ impl QueueState {
             let weights = self.tenants.values().map(|tenant| tenant.running_weight);
             let excess_weight: usize = weights.map(|weight| weight.saturating_sub(capacity)).sum();
             let candidates = self.tenants.values_mut().filter_map(|tenant| {
-                let (&id, waiter) = tenant.waiters.first_key_value()?;
+                let (&id, waiter) = if tenant.starts_newest {
+                    tenant.waiters.last_key_value()?
+                } else {
+                    tenant.waiters.first_key_value()?
+                };
                 Some((id, waiter.weight, tenant))
             });
             let next = candidates.min_by_key(|(id, _, tenant)| (tenant.running_weight, *id));
@@ -192,9 +226,7 @@ impl QueueState {
             }
             self.running_weight += weight;
             tenant.running_weight += weight;
-            if let Some(waker) = tenant.remove_waiter(id).and_then(|waiter| waiter.waker) {
-                waker.wake();
-            }
+            tenant.wake_waiter(id);
         }
     }
 }
@@ -206,6 +238,7 @@ impl FairQueue {
             adaptive_limit: None,
             running_weight: 0,
             next_id: 0,
+            expired_waiters: BTreeMap::new(),
             tenants: BTreeMap::new(),
         })))
     }
@@ -318,7 +351,7 @@ impl FairQueue {
 
 impl QueuePermit {
     pub fn has_started(&self) -> bool {
-        self.poll_start(None).is_ready()
+        self.poll_start(None) == Poll::Ready(Ok(()))
     }
 
     /// Returns whether requests of this permit's tenant are waiting to start.
@@ -339,16 +372,19 @@ impl QueuePermit {
         }
     }
 
-    /// Cancel-safe. The caller must set a timeout.
-    pub async fn wait_for_start(&self) {
-        poll_fn(|context| self.poll_start(Some(context.waker()))).await;
+    /// Cancel-safe. The caller must set a timeout. Fails only in an adaptive queue.
+    pub async fn wait_for_start(&self) -> Result<(), Overloaded> {
+        poll_fn(|context| self.poll_start(Some(context.waker()))).await
     }
 
-    fn poll_start(&self, waker: Option<&Waker>) -> Poll<()> {
+    fn poll_start(&self, waker: Option<&Waker>) -> Poll<Result<(), Overloaded>> {
         let mut state = self.queue.0.lock();
+        if let Some(&age) = state.expired_waiters.get(&self.id) {
+            return Poll::Ready(Err(Overloaded::QueueAge { age }));
+        }
         let tenant = state.tenants.get_mut(&self.tenant);
         let Some(waiter) = tenant.and_then(|tenant| tenant.waiters.get_mut(&self.id)) else {
-            return Poll::Ready(());
+            return Poll::Ready(Ok(()));
         };
         if let Some(waker) = waker {
             waiter.waker = Some(waker.clone());
@@ -367,6 +403,9 @@ impl QueuePermit {
             return;
         }
         let state = &mut *self.queue.0.lock();
+        if state.expired_waiters.remove(&self.id).is_some() {
+            return;
+        }
         let tenant = state.tenants.entry(self.tenant.clone()).or_default();
         if !is_suspended {
             tenant.running_weight += self.weight;
@@ -593,34 +632,60 @@ mod tests {
         assert_eq!(count_started(&heavy), 1);
     }
 
-    /// Offers `arrival_count` requests per step of 10 ms to a server that ends one per step, and
-    /// signals throughout. Returns the refusals, and the longest wait in steps of the last half.
-    fn run_open_loop(queue: &FairQueue, start: Instant, arrival_count: usize) -> (usize, u32) {
-        let (mut permits, mut refusal_count, mut max_wait) = (VecDeque::new(), 0, 0);
+    /// Offers `arrival_count` requests per step of 10 ms to a server that ends one per step, and keeps
+    /// the limit at 100. Returns the longest waits in steps after the first 5 s: for a start, and for a refusal.
+    fn run_open_loop(arrival_count: usize) -> [u32; 2] {
+        const LIMIT: usize = 100;
+        let (queue, start) = (FairQueue::new_adaptive(WRITE_LIMITS, LIMIT), Instant::now());
+        let mut running = VecDeque::from(admit_requests(&queue, 0, LIMIT, start));
+        let (mut waiting, mut max_waits) = (Vec::new(), [0; 2]);
         for step in 0..2000 {
             let now = start + Duration::from_millis(10) * step;
-            for _ in 0..arrival_count {
-                match queue.try_admit(&build_tenant(0), 1, now) {
-                    Ok(permit) => permits.push_back((step, permit)),
-                    Err(_) => refusal_count += 1,
+            queue.record_overload(LIMIT, now);
+            let arrivals =
+                (0..arrival_count).flat_map(|_| queue.try_admit(&build_tenant(0), 1, now));
+            waiting.extend(arrivals.map(|permit| (step, permit)));
+            running.pop_front();
+            for (arrival_step, permit) in std::mem::take(&mut waiting) {
+                let Poll::Ready(result) = permit.poll_start(None) else {
+                    waiting.push((arrival_step, permit));
+                    continue;
+                };
+                if step >= 500 {
+                    let max_wait = &mut max_waits[usize::from(result.is_err())];
+                    *max_wait = (step - arrival_step).max(*max_wait);
                 }
+                running.extend(result.ok().map(|()| permit));
             }
-            queue.record_overload(8, now);
-            let (arrival_step, permit) = permits.pop_front().expect("the server is never idle");
-            assert!(permit.has_started());
-            if step >= 1000 {
-                max_wait = max_wait.max(step - arrival_step);
-            }
+            assert!(running.len() >= LIMIT, "step={step}");
         }
-        (refusal_count, max_wait)
+        drop((running, waiting));
+        let state = queue.0.lock();
+        assert!(state.tenants.is_empty() && state.expired_waiters.is_empty());
+        max_waits
+    }
+
+    /// A write that waits for over 200 ms is refused after its upload if its key has changed.
+    #[test]
+    fn congested_queue_that_has_overflowed_starts_no_old_request_and_keeps_the_server_busy() {
+        for arrival_count in [2, 5, 20] {
+            let [start_wait, refusal_wait] = run_open_loop(arrival_count);
+            assert!(start_wait <= 10, "start_wait={start_wait}");
+            assert!(refusal_wait <= 60, "refusal_wait={refusal_wait}");
+        }
     }
 
     #[test]
-    fn queue_that_has_overflowed_stays_short_and_keeps_the_server_busy() {
+    fn overflow_without_congestion_refuses_no_waiter_and_keeps_their_order() {
         let (queue, start) = (FairQueue::new_adaptive(WRITE_LIMITS, 32), Instant::now());
-        let (refusal_count, max_wait) = run_open_loop(&queue, start, 5);
-        assert!(refusal_count > 7900, "refusal_count={refusal_count}");
-        assert!(max_wait < 100, "max_wait={max_wait}");
+        let mut permits = VecDeque::from(admit_requests(&queue, 0, 768, start));
+        for second in 1..4 {
+            let now = start + Duration::from_secs(second);
+            assert!(queue.check_age(&build_tenant(0), now).is_err());
+        }
+        while let Some(permit) = permits.pop_front() {
+            assert!(permit.has_started());
+        }
     }
 
     #[test]
@@ -631,12 +696,14 @@ mod tests {
         let mut permits = VecDeque::from(admit_requests(&queue, 0, 300, start));
         assert!(queue.check_age(&tenant, start + step).is_err());
         permits.truncate(256);
-        assert!(queue.check_age(&tenant, start + 2 * step).is_err());
+        queue.check_age(&tenant, start + 2 * step).unwrap();
+        permits.retain(|permit| !matches!(permit.poll_start(None), Poll::Ready(Err(_))));
+        assert_eq!(permits.len(), 8 + 3);
         for index in 0..1000 {
             let now = start + OVERFLOW_DURATION + step * (2 + index);
             queue.record_overload(8, now);
-            permits.pop_front();
-            permits.push_back(queue.try_admit(&tenant, 1, now).unwrap());
+            assert!(permits.pop_front().unwrap().has_started());
+            permits.extend(admit_requests(&queue, 0, 256 - permits.len(), now));
         }
     }
 
@@ -682,7 +749,7 @@ mod tests {
         tokio::task::yield_now().await;
         assert!(!task.is_finished());
         drop(running);
-        task.await.unwrap();
+        task.await.unwrap().unwrap();
     }
 
     #[test]

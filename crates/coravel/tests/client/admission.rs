@@ -54,7 +54,7 @@ async fn old_queue_refuses_a_read_only_while_its_transfers_make_no_progress() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn idle_gateway_starts_more_writes_once_the_leader_issues_a_ticket() {
+async fn idle_gateway_starts_more_writes_once_one_has_its_ticket_and_is_stored() {
     let fixture = Fixture::start(1, |_| {}).await;
     let admit_write = || {
         fixture
@@ -66,10 +66,15 @@ async fn idle_gateway_starts_more_writes_once_the_leader_issues_a_ticket() {
     assert_eq!(running.len(), INITIAL_WRITE_COUNT);
     let (name, metadata) = (build_name("key"), Default::default());
     let mut writer = fixture.client.start_put(&name, 0, &metadata).await.unwrap();
-    let mut waiting = admit_write();
-    assert!((&mut waiting).now_or_never().is_none());
+    let mut waiting = [admit_write(), admit_write()];
+    // A ticket says nothing about the nodes, so only the stored write counts.
     writer.request_ticket();
-    waiting.await.unwrap();
+    fixture
+        .put_object("other", &"content".into())
+        .await
+        .unwrap();
+    let results = waiting.each_mut().map(FutureExt::now_or_never);
+    assert!(matches!(results, [Some(Ok(_)), None]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,6 +4,7 @@
 //! first byte, and a large write returns for its commit. While a request waits mostly for its
 //! requester, or for the index of a sealed bucket, it has no weight in either.
 
+use crate::busy_nodes::BusyNodes;
 use crate::{Client, Result};
 use coravel_admission::{
     BufferWindow, FairQueue, Overloaded, QueueLimits, QueuePermit, Reservation, Tenant,
@@ -38,7 +39,7 @@ const REQUEST_LIMITS: QueueLimits = QueueLimits {
 };
 /// Bounds the bytes of small transfers that wait for the link, whatever the number of threads.
 const MAX_RUNNING_REQUEST_COUNT: usize = 512;
-/// The writes that an idle gateway starts before the leader has answered one.
+/// The writes that an idle gateway starts before one is ready for its commit.
 const INITIAL_RUNNING_WRITE_COUNT: usize = 32;
 /// An overloaded leader or nodes lower the running writes to no fewer than this.
 const MIN_RUNNING_WRITE_COUNT: usize = 8;
@@ -87,6 +88,7 @@ pub(crate) struct Admission {
     upload_counts: Mutex<BTreeMap<(Tenant, NodeId), u32>>,
     /// Increases when a request enters a queue in which it must wait, and when it leaves it.
     queue_event_count: AtomicU64,
+    busy_nodes: Mutex<BusyNodes>,
     pub memory: TransferMemory,
     pub segment_copies: Semaphore,
 }
@@ -108,6 +110,7 @@ impl Admission {
             endpoint,
             upload_counts: Mutex::default(),
             queue_event_count: AtomicU64::default(),
+            busy_nodes: Mutex::default(),
             requests: [
                 FairQueue::new(request_limits),
                 FairQueue::new_adaptive(request_limits, INITIAL_RUNNING_WRITE_COUNT),
@@ -131,14 +134,30 @@ impl Admission {
         self.transfers[index].record_overload(MAX_TRANSFER_WEIGHT, time);
     }
 
-    /// Adapts the running writes to a ticket from the leader. Tickets need no disk, so their number
-    /// grows at once when only commits are slow.
-    pub fn record_ticket(&self, grant: &TicketGrant) {
-        let queue = &self.requests[Direction::Write as usize];
-        match grant.queue_age_ms {
-            Some(_) => queue.record_overload(MIN_RUNNING_WRITE_COUNT, Instant::now()),
-            None => queue.record_reply(),
+    /// Records that `nodes`, of `node_count` in the cluster, have refused a segment.
+    pub fn record_busy_nodes(&self, nodes: &[NodeId], node_count: usize) {
+        let now = Instant::now();
+        let is_overloaded = self
+            .busy_nodes
+            .lock()
+            .record_refusal(nodes, node_count, now);
+        if is_overloaded {
+            self.record_write_overload(now);
         }
+    }
+
+    /// Runs fewer writes at once if the ticket has the leader's signal.
+    pub fn record_ticket(&self, grant: &TicketGrant) {
+        if grant.queue_age_ms.is_some() {
+            let queue = &self.requests[Direction::Write as usize];
+            queue.record_overload(MIN_RUNNING_WRITE_COUNT, Instant::now());
+        }
+    }
+
+    /// Runs more writes at once, because one has its ticket and is stored. Their number so grows at
+    /// once when only commits are slow.
+    pub fn record_prepared_write(&self) {
+        self.requests[Direction::Write as usize].record_reply();
     }
 }
 
@@ -367,7 +386,7 @@ impl RequestPermit {
             };
             let result = run_with_timeout(timeout, permit.wait_for_start()).await;
             self.admission.queue_event_count.fetch_add(1, Relaxed);
-            result.ok_or(Overloaded::QueueTimeout { timeout })?;
+            result.ok_or(Overloaded::QueueTimeout { timeout })??;
         }
         let mut state = self.state.lock();
         permit.set_suspended(state.is_requester_bound);

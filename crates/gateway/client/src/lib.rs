@@ -8,6 +8,7 @@
 mod admission;
 mod audit;
 mod buckets;
+mod busy_nodes;
 mod cache;
 mod client;
 mod config;

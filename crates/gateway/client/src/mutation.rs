@@ -87,6 +87,7 @@ impl Client {
         lease: &Lease,
         send: impl Fn() -> F,
     ) -> Result<T, CatalogError> {
+        self.0.admission.record_prepared_write();
         let mut attempt_count = 0;
         loop {
             let mut result = send().await;

@@ -15,7 +15,7 @@ use coravel_rpc::receive_reply;
 use coravel_runtime::Buffer;
 use coravel_transport::{MIN_BULK_SIZE, Stream, StreamOptions, TransportError, batch_writes};
 use coravel_types::{
-    DiskIncarnation, Geometry, ProjectionDigests, ProjectionHeader, ROW_COUNT, SLOT_COUNT,
+    DiskIncarnation, Geometry, NodeId, ProjectionDigests, ProjectionHeader, ROW_COUNT, SLOT_COUNT,
     SegmentId, Slot, WRITE_QUORUM, WorkClass,
 };
 use futures::FutureExt;
@@ -359,9 +359,11 @@ impl TransferSet {
                 }
             }
         }
-        if list_node_failures(&self.progress.states.borrow())
-            .any(|failure| *failure == NodeFailure::Busy)
-        {
+        let busy_nodes = self.list_busy_nodes();
+        if !busy_nodes.is_empty() {
+            let state = &self.client.0;
+            let node_count = state.monitor.get_view().get_map().nodes.len();
+            state.admission.record_busy_nodes(&busy_nodes, node_count);
             return Err(Overloaded::BusyNodes.into());
         }
         Err(ClientError::NoWriteQuorum {
@@ -409,6 +411,22 @@ impl TransferSet {
             matches!(state, TransferState::Sending { sent_count } if *sent_count < min_sent_count)
         });
         transfers.map(|(_, transfer)| transfer.target).collect()
+    }
+
+    fn list_busy_nodes(&self) -> Vec<NodeId> {
+        let states = self.progress.states.borrow();
+        let transfers = states.iter().zip(&self.transfers).filter(|(state, _)| {
+            matches!(
+                state,
+                TransferState::Failed {
+                    failure: Some(NodeFailure::Busy),
+                    ..
+                }
+            )
+        });
+        transfers
+            .map(|(_, transfer)| transfer.target.node)
+            .collect()
     }
 
     fn describe_failures(&self) -> String {

@@ -87,7 +87,9 @@ impl TransferQueue {
             return Err(NodeFailure::Busy);
         }
         let start = timeout(QUEUE_TIMEOUT, queue_permit.wait_for_start());
-        start.await.map_err(|_| NodeFailure::Busy)?;
+        let Ok(Ok(())) = start.await else {
+            return Err(NodeFailure::Busy);
+        };
         Ok(TransferPermit {
             queue_permit,
             _memory: memory,
