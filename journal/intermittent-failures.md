@@ -25,6 +25,13 @@ The simulation's replay failed only on ext4. Replicas exchange their state file'
 kernel's writeback, and so changed the ciphertext. With a `sync` every 2 s, three runs of each of four scenarios gave
 twelve trace hashes. With the file's length in its place, they gave four.
 
+Two later failures were tests that did not wait for their premise. Each was found by repeating new tests at a load of 80 to 180.
+
+| Failure | Cause | Change |
+|---|---|---|
+| A receipt just after `upgrade finalize` also listed `lease_before_rollback`, in 2 of 3 runs | A lease from before the full stop counts until its gateway's first report at level 10 | The test waits for that report |
+| `node drain` after a restore found no eligible node, in 1 of 3 runs | `writable` needs only five owners of one group, and the other node of that operator had not reported | The test waits for all nodes |
+
 ## The upgrades under load
 
 They check availability before any gateway is upgraded. So only released gateways refuse, and the rule for clock drift, which 0.9.0 lacks, has no part in it.

@@ -327,14 +327,21 @@ def test_upgraded_cluster_accounts_for_data_that_was_deleted_before_the_finaliza
         request = collect_receipt(cluster, PENDING, url, "--immediate")["immediate_request"]
         cluster.run_admin_command("hospital", "erasure", "approve", request["id"])
         wait_until(lambda: collect_receipt(cluster, PENDING, url)["erased_segment_count"], "the immediate erasure")
-        assert list_outstanding_types(collect_receipt(cluster, PENDING, url)) == {"deleted_before_upgrade"}
+
+        def list_types():
+            return list_outstanding_types(collect_receipt(cluster, PENDING, url))
+
+        # A lease from before the full stop counts until the gateway's first report after the finalization.
+        wait_until(lambda: "lease_before_rollback" not in list_types(), "the gateway's report")
+        assert list_types() == {"deleted_before_upgrade"}
         assert salvage_contents(cluster)[0] & {b"overwritten", b"current"} == {b"overwritten"}
         for replica in cluster.list_processes(role="catalog"):
             with open(replica["config_file"], "a") as config:
                 config.write('\n[catalog.monitor]\ngrace_period = "1s"\n')
             install_binary(cluster, [replica], BINARY)
         collect_receipt(cluster, COMPLETE, url, *WAIT)
-        assert not salvage_contents(cluster)[0] & {b"overwritten", b"current"}
+        contents, undecodable_count = salvage_contents(cluster)
+        assert (contents & {b"overwritten", b"current"}, undecodable_count) == (set(), 0)
 
 
 def test_locked_key_is_named_and_stays_whole(cluster, s3, versioned_bucket):

@@ -67,6 +67,7 @@ def restore_collected_objects(cluster):
 def test_drain_ends_beside_collected_objects():
     with start_cluster(*SHORT_PERIODS, nodes_per_operator=2) as cluster:
         restore_collected_objects(cluster)
+        wait_until(lambda: all(node["disk_health"] for node in cluster.get_status()["nodes"]), "all nodes' reports")
         cluster.run_admin_command("node", "drain", "op0.0")
 
         def has_drain_ended():
