@@ -60,6 +60,7 @@ At first that setting had about 150 bytes per bucket, and exceeded 1 MiB at 8,00
 | **Turns of 10 s for each changed bucket, and one for all daily scans** | Chosen |
 
 The setting has a new name, because a gateway of 0.9.0 would take the new form for empty, ignore its lease and overwrite it. Both releases scan until the upgrade ends.
+It is sealed under the active key, not the first: a cursor is a plain key, which a keyring from before a rotation must not open.
 
 ## `x-amz-expiration`
 

@@ -150,11 +150,9 @@ impl StoredProgress {
     }
 
     /// Fails with `PreconditionFailed` if another gateway has stored its own progress meanwhile.
+    /// A cursor is a plain key, so a keyring from before a rotation must not open it.
     pub async fn store(&mut self, client: &Client) -> Result<(), GatewayError> {
-        let (name, keyring) = (
-            build_setting_name(SETTING_NAME),
-            client.get_keyring().select_first_key(),
-        );
+        let (name, keyring) = (build_setting_name(SETTING_NAME), client.get_keyring());
         let bytes = serde_json::to_vec(&self.content).expect("the progress is serializable");
         client
             .set_setting(&name, self.revision, Some(&bytes), &keyring)
