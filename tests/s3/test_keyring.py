@@ -94,6 +94,19 @@ def test_access_keys_and_cors_rules_survive_the_loss_of_the_sealing_key(cluster,
     assert survivor.get_bucket_cors(Bucket=bucket)["CORSRules"] == CORS_RULES
 
 
+def test_running_gateway_seals_nothing_with_a_key_that_is_declared_lost(cluster, bucket):
+    s3, path = cluster.create_client(retries={"total_max_attempts": 1}), get_keyring_path(cluster, 0)
+    lost_id = rotate_key(cluster, 0)
+    s3.put_object(Bucket=bucket, Key="before", Body=b"before")
+    path.unlink()
+    merge_keyring(cluster, 1, 0)
+    accept_loss(cluster, 0, lost_id)
+    wait_until(lambda: "declared lost" in read_readiness_problem(cluster, 0), "the gateway's problem")
+    with expect_error("InternalError", "ServiceUnavailable"):
+        s3.put_object(Bucket=bucket, Key="after", Body=b"after")
+    check_object(s3, bucket, "before", b"before")
+
+
 def test_gateway_with_a_backup_from_before_the_activation_seals_with_the_new_key(cluster):
     path, backup, gateway = get_keyring_path(cluster, 0), cluster.directory / "backup", cluster.get_gateway(1)
     key_id = int(run_command(BINARY, "keyring", "add-key", "--file", path).split()[2])

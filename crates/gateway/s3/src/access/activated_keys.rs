@@ -75,6 +75,15 @@ impl ActivatedKeys {
         required_ids.find(|&id| keyring.list_keys().all(|key| key.id != id))
     }
 
+    /// Returns the sealing key of `keyring` if it is declared lost, and `keyring_file` has not regained it.
+    pub fn find_lost_sealing_key(&self, keyring: &Keyring, keyring_file: &Path) -> Option<KeyId> {
+        let id = keyring.get_sealing_key_id();
+        let is_stored = || {
+            load_keyring(keyring_file).is_ok_and(|file| file.list_keys().any(|key| key.id == id))
+        };
+        (self.lost_ids.contains(&id) && !is_stored()).then_some(id)
+    }
+
     /// Activates the pending keys of `client` that another gateway has activated. Its file may be a
     /// backup from before the activation, whose sealing key may have been disclosed.
     pub fn activate_pending_keys(&self, client: &Client) {
