@@ -9,3 +9,6 @@ directory whose status is unreadable. A running gateway also kept the failed dir
 end the start. A purge fails while the directory is unusable, so no receipt is complete beside it.
 
 **Test.** `test_gateway_starts_with_a_failed_cache_disk_and_uses_its_replacement`.
+
+**Second find.** A model tester unmounted the failed disk. The gateway then cached below the mount point, and the next mount hid those files from an erasure. It now opens no directory on a
+file system above the one at its start. A failed ext4 still answers `stat`, so it stays open, and can be unmounted only while the gateway is stopped.

@@ -49,6 +49,10 @@ def test_gateway_starts_with_a_failed_cache_disk_and_uses_its_replacement(tmp_pa
         check_object(s3, bucket, "k", content)
 
         run_command("umount", "--lazy", mount)
+        check_object(s3, bucket, "k", content)
+        with pytest.raises(AssertionError, match="is not mounted"):
+            cluster.run_gateway_command("cache", "prefetch", f"s3://{bucket}")
+        assert list(mount.iterdir()) == []
         run_command("mount", "-t", "tmpfs", "tmpfs", mount)
         check_object(s3, bucket, "k", content)
         wait_until(lambda: list(mount.glob("cache/*.stripes")), "a cached segment")

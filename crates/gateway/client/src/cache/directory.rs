@@ -26,6 +26,7 @@ pub(super) struct CacheDirectory {
     path: PathBuf,
     /// Holds the lock. `None` while the directory cannot be opened.
     handle: Option<File>,
+    mount_point: PathBuf,
     index: FileIndex,
     /// Returns the bytes that the cache may add, or the negative of those that it must free.
     measure_free_space: fn(&Path) -> io::Result<i64>,
@@ -63,6 +64,19 @@ fn lock_directory(path: &Path) -> io::Result<File> {
     Ok(handle)
 }
 
+/// Returns the root of the file system that has `path`, or would have it. That of a failed one is
+/// the first directory without a status.
+fn find_mount_point(path: &Path) -> PathBuf {
+    let find_device = |path: &Path| fs::metadata(path).map(|metadata| metadata.dev());
+    let is_mount_point = |path: &&Path| match (find_device(path), path.parent().map(find_device)) {
+        (Ok(device), Some(Ok(parent_device))) => device != parent_device,
+        (Err(error), Some(Ok(_))) => is_disk_failure(&error),
+        _ => false,
+    };
+    let mount_point = path.ancestors().find(is_mount_point);
+    mount_point.unwrap_or(Path::new("")).to_owned()
+}
+
 /// Returns whether `error` comes from a failed device or file system, and not from a wrong setting.
 fn is_disk_failure(error: &io::Error) -> bool {
     use Errno as E;
@@ -81,6 +95,7 @@ impl CacheDirectory {
                 Err(error) if is_disk_failure(&error) => None,
                 result => Some(result?),
             },
+            mount_point: find_mount_point(&path),
             path,
             index: Arc::new(Mutex::new(SegmentLru::new(capacity))),
             measure_free_space,
@@ -125,6 +140,11 @@ impl CacheDirectory {
         self.index.lock().clear_segments();
         // An open handle would keep a failed disk from being unmounted.
         self.handle = None;
+        // The next mount would hide files in the parent file system from every sweep.
+        if !find_mount_point(&self.path).starts_with(&self.mount_point) {
+            let mount_point = self.mount_point.display();
+            return Err(io::Error::other(format!("{mount_point} is not mounted")));
+        }
         self.handle = Some(lock_directory(&self.path)?);
         tracing::warn!(directory = %self.path.display(), "the cache directory was deleted, replaced or unusable");
         self.index_files()
