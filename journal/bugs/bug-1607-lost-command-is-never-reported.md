@@ -10,5 +10,5 @@
 
 **Test.** `test_rollback_of_a_finished_object_restore_stops_the_catalog`.
 
-**Second find.** A model tester repeated a command that had failed to settle. It found nothing to change, and exited with 0. A command now starts only with a settled upload lease, which
-also settles whatever an earlier run has committed.
+**Second find.** A model tester repeated a command that had failed to settle. It found nothing to change, and exited with 0. Such a command now always waits for a
+settled head. For a while it settled its upload lease at the start instead, and another model tester showed that `access-key revoke` then revoked nothing with three operators down.

@@ -291,16 +291,17 @@ impl CatalogClient {
     pub async fn settle_mutations(&self) -> Result<(), CatalogError> {
         let mut positions = self.acknowledgements.list_positions();
         positions.retain(|position| position.branch.is_some());
+        // A repeated command may have found its changes made, and made none.
+        let query = self.run_settled_query(GetProcess::FROM_THIS_RELEASE, Urgency::Immediate);
+        query.await?;
         if positions.is_empty() {
             return Ok(());
         }
-        let query = self.run_settled_query(GetProcess::FROM_THIS_RELEASE, Urgency::Immediate);
-        query.await?;
         // A rollback may have preceded the settlement.
         let request = CatalogRequest::ReportPositions(positions.clone(), None);
         let (IncludedPositions(included), _) =
             self.send_idempotent(Route::Leader, &request).await?;
-        if included == Some(positions) {
+        if included.unwrap_or_default() == positions {
             return Ok(());
         }
         let reason = "a restore or a rollback has lost some of the changes".to_owned();

@@ -86,6 +86,10 @@ impl CatalogClient {
         segment: SegmentId,
         urgency: Urgency,
     ) -> Result<bool, CatalogError> {
+        // A command-line tool uploads nothing, and calls `settle_mutations` at its end.
+        if !self.get_acknowledgements().has_record() {
+            return Ok(true);
+        }
         let process = self.run_query(GetProcess::FROM_THIS_RELEASE).await?;
         if !has_catalog_lease(process.feature_level) {
             return Ok(true);

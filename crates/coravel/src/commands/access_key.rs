@@ -115,8 +115,9 @@ impl AccessKeyCommand {
         | Self::Revoke { gateway, .. }
         | Self::Reset { gateway, .. }) = &self;
         let client = gateway.start_client().await?;
+        let is_change = !matches!(self, Self::List(_));
         let result = self.run_with_client(&client).await;
-        finish_client(&client).await?;
+        finish_client(&client, is_change && result.is_ok()).await?;
         result
     }
 

@@ -50,15 +50,19 @@ impl GatewayArguments {
             tokio::time::timeout(READY_TIMEOUT, client.wait_until_ready())
                 .await
                 .is_ok(),
-            "no upload lease within {READY_TIMEOUT:?}: the catalog is unreachable, reaches too \
-             few nodes, has no placement groups yet, or has revoked this gateway"
+            "no upload lease within {READY_TIMEOUT:?}: the catalog is unreachable, has no \
+             placement groups yet, or has revoked this gateway"
         );
         Ok(client)
     }
 }
 
-/// Fails unless the command's changes are settled.
-pub async fn finish_client(client: &Client) -> Result<()> {
+/// With `has_changes`, fails unless they are settled.
+pub async fn finish_client(client: &Client, has_changes: bool) -> Result<()> {
+    if !has_changes {
+        client.shut_down().await;
+        return Ok(());
+    }
     let result = client.settle_and_shut_down().await;
-    result.context("cannot confirm that the catalog keeps the changes; repeat the command")
+    result.context("the changes are made, but a rollback could still lose them; repeat the command")
 }

@@ -138,7 +138,7 @@ impl KeyringCommand {
             Self::AcceptLoss { id, gateway } => {
                 let client = gateway.start_client().await?;
                 let result = accept_key_loss(&client, KeyId(id)).await;
-                finish_client(&client).await?;
+                finish_client(&client, result.is_ok()).await?;
                 result?;
                 format!(
                     "Declared key {id} lost. If it was the newest key, the gateways are ready after \

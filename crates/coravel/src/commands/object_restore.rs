@@ -183,7 +183,7 @@ impl RestoreArguments {
         let client = self.gateway.start_client().await?;
         let mut summary = Summary::default();
         let result = restore_keys(&client, &request, audit.as_ref(), &mut summary).await;
-        let settlement = finish_client(&client).await;
+        let settlement = finish_client(&client, !self.dry_run && result.is_ok()).await;
         let audit_result = match audit {
             Some(audit) => audit.close_log().await,
             None => Ok(()),

@@ -14,7 +14,7 @@ pub async fn confirm_locks(gateway: &GatewayArguments) -> Result<()> {
     };
     let confirm = |action| async { (action, client.confirm_locks().await) };
     let result = audit.run_action(action, confirm).await;
-    let settlement = finish_client(&client).await;
+    let settlement = finish_client(&client, matches!(result, Ok(Ok(_)))).await;
     audit.close_log().await?;
     settlement?;
     Ok(print_line(if result?? {

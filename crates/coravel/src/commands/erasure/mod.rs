@@ -125,7 +125,11 @@ impl EraseArguments {
         } else {
             self.run_audited_erasure(&client, &selection).await
         };
-        finish_client(&client).await?;
+        let is_deleted = result
+            .as_ref()
+            .err()
+            .is_none_or(|error| error.is::<ErasurePending>());
+        finish_client(&client, is_deleted && !self.dry_run && !self.receipt_only).await?;
         result
     }
 
