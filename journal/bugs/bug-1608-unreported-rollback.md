@@ -21,3 +21,9 @@ removes it. Meanwhile the restart counts as a loss of its hospital (`restarts.rs
 between an older version and the restart get 200 or 412.
 
 **Tests.** Those of `state_machine/restarts.rs`.
+
+**Three more finds** by a model tester, on the first fix:
+
+- It kept one lease per gateway, so the lease of a running command hid that of its dead gateway. Each lease is now recorded, and no expiry is applied while any is unconfirmed.
+- A command that used a stopped gateway's identity paused the rules for good. The closure of a lease carries its positions, so it now confirms that lease.
+- `catalog confirm-disk` restarts the catalog without a new epoch. The confirmed replica now has the leader commit `RecordRestart`, about half a second after the election. Until then a lost date can get 304.

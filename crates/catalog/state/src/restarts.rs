@@ -3,7 +3,7 @@
 
 use crate::error::StateResult;
 use crate::keys::Key;
-use crate::records::{Header, LeaseNumber};
+use crate::records::Header;
 use crate::tables::{META, OPEN_LEASES, Table, Tables};
 use coravel_types::{CommitIndex, GatewayId, HospitalId};
 use minicbor::{Decode, Encode};
@@ -14,7 +14,8 @@ pub(crate) const UNCONFIRMED_RESTARTS_ROW: (Table<UnconfirmedRestarts>, u8) =
     (META.with_value_type(), 70);
 pub(crate) const LAST_DATES_ROW: (Table<LastDates>, u8) = (META.with_value_type(), 71);
 
-pub(crate) type UnconfirmedRestarts = BTreeMap<GatewayId, UnconfirmedRestart>;
+/// By the `LeaseNumber` of each lease that was open at a restart.
+pub(crate) type UnconfirmedRestarts = BTreeMap<CommitIndex, UnconfirmedRestart>;
 /// The date of the last mutation before each recent restart or restore, by the index of that.
 pub(crate) type LastDates = BTreeMap<CommitIndex, u64>;
 
@@ -22,9 +23,8 @@ pub(crate) type LastDates = BTreeMap<CommitIndex, u64>;
 pub(crate) struct UnconfirmedRestart {
     #[n(0)]
     pub index: CommitIndex,
-    /// A lease of the gateway that was open then.
     #[n(1)]
-    pub lease: LeaseNumber,
+    pub gateway: GatewayId,
 }
 
 impl Tables {
@@ -38,12 +38,10 @@ impl Tables {
         Ok((self.get(table, &Key::from_integer(key))?).unwrap_or_default())
     }
 
-    fn list_hospital_restarts(
-        &self,
-        hospital: HospitalId,
-    ) -> StateResult<impl Iterator<Item = UnconfirmedRestart> + use<>> {
-        let restarts = self.read_unconfirmed_restarts()?.into_iter();
-        Ok(restarts.filter_map(move |(id, restart)| (id.hospital == hospital).then_some(restart)))
+    fn read_hospital_restarts(&self, hospital: HospitalId) -> StateResult<UnconfirmedRestarts> {
+        let mut restarts = self.read_unconfirmed_restarts()?;
+        restarts.retain(|_, restart| restart.gateway.hospital == hospital);
+        Ok(restarts)
     }
 
     /// Like `find_last_loss`, but a restart counts until it is confirmed.
@@ -52,20 +50,24 @@ impl Tables {
         header: &Header,
         hospital: HospitalId,
     ) -> StateResult<CommitIndex> {
-        let indexes = self.list_hospital_restarts(hospital)?.map(|it| it.index);
+        let restarts = self.read_hospital_restarts(hospital)?.into_values();
+        let indexes = restarts.map(|restart| restart.index);
         Ok(indexes.fold(self.find_last_loss(header, hospital)?, CommitIndex::max))
     }
 
-    /// Like `find_last_possible_loss`, but a restart counts only once the gateway's lease has ended.
-    /// Until then `may_report_rollback` holds, and a running gateway reports within a second.
+    /// Like `find_last_possible_loss`, but a restart counts only once a lease has expired, because a
+    /// running gateway reports within a second.
     pub(crate) fn find_last_lasting_loss(
         &self,
         header: &Header,
         hospital: HospitalId,
     ) -> StateResult<CommitIndex> {
         let mut index = self.find_last_loss(header, hospital)?;
-        for restart in self.list_hospital_restarts(hospital)? {
-            if (self.get(OPEN_LEASES, &Key::from_integer(restart.lease.0))?).is_none() {
+        for (lease, restart) in self.read_hospital_restarts(hospital)? {
+            if self
+                .get(OPEN_LEASES, &Key::from_integer(lease.0))?
+                .is_none()
+            {
                 index = index.max(restart.index);
             }
         }

@@ -147,7 +147,7 @@ impl ApplyTransaction {
         if branch != self.state.branch {
             return Ok(());
         }
-        self.confirm_restart(gateway)?;
+        self.confirm_restarts(|_, restart| restart.gateway == gateway)?;
         let mut confirmations = self.tables.read_gateway_indexes(CONFIRMATIONS_ROW)?;
         confirmations.insert(gateway, self.get_index());
         let key = Key::from_integer(CONFIRMATIONS_ROW.1);

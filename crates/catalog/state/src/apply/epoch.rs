@@ -5,10 +5,9 @@ use crate::branches::MAX_BRANCH_COUNT;
 use crate::epoch_record::{EPOCH_ROW, EpochRecord};
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
-use crate::records::LeaseNumber;
 use crate::restarts::{LAST_DATES_ROW, UNCONFIRMED_RESTARTS_ROW, UnconfirmedRestart};
 use coravel_protocol::command::Refusal;
-use coravel_types::{FeatureLevel, GatewayId};
+use coravel_types::{CommitIndex, FeatureLevel};
 use std::sync::Arc;
 
 impl ApplyTransaction {
@@ -27,7 +26,7 @@ impl ApplyTransaction {
         Ok(())
     }
 
-    fn record_restart(&mut self) -> StateResult<()> {
+    pub(super) fn record_restart(&mut self) -> StateResult<()> {
         if !self.get_rules().records_shared_seconds {
             return Ok(());
         }
@@ -41,8 +40,8 @@ impl ApplyTransaction {
                 && unclosed.unconfirmed_election.is_some()
                 && gateways.contains(&gateway)
             {
-                let (index, lease) = (self.get_index(), LeaseNumber(unclosed.opened_at.0));
-                restarts.insert(gateway, UnconfirmedRestart { index, lease });
+                let index = self.get_index();
+                restarts.insert(unclosed.opened_at, UnconfirmedRestart { index, gateway });
             }
         }
         let (table, key) = UNCONFIRMED_RESTARTS_ROW;
@@ -66,10 +65,14 @@ impl ApplyTransaction {
         self.tables.insert(table, &Key::from_integer(key), &dates)
     }
 
-    /// Call it at a complete report of `gateway`.
-    pub(super) fn confirm_restart(&mut self, gateway: GatewayId) -> StateResult<()> {
+    /// Call it for the leases whose positions the leader has checked: all of a gateway at its complete
+    /// report, and one at its closure.
+    pub(super) fn confirm_restarts(
+        &mut self,
+        is_confirmed: impl FnMut(&CommitIndex, &mut UnconfirmedRestart) -> bool,
+    ) -> StateResult<()> {
         let mut restarts = self.tables.read_unconfirmed_restarts()?;
-        if restarts.remove(&gateway).is_none() {
+        if restarts.extract_if(.., is_confirmed).count() == 0 {
             return Ok(());
         }
         let (table, key) = UNCONFIRMED_RESTARTS_ROW;

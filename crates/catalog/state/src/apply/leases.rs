@@ -70,9 +70,12 @@ impl ApplyTransaction {
                 .remove(MARKERS, &Key::for_expired_lease_marker(number))?);
         }
         match extract_outcome(self.require_open_lease(gateway, id))? {
-            Ok(number) => Ok(self
-                .tables
-                .remove(OPEN_LEASES, &Key::from_integer(number.0))?),
+            Ok(number) => {
+                self.confirm_restarts(|lease, _| lease.0 == number.0)?;
+                Ok(self
+                    .tables
+                    .remove(OPEN_LEASES, &Key::from_integer(number.0))?)
+            }
             Err(Refusal::LeaseClosed) => Ok(()),
             Err(refusal) => Err(refusal.into()),
         }

@@ -44,6 +44,7 @@ impl ApplyTransaction {
         let (tables, hospital) = (&self.tables, request.hospital);
         let rules = tables.find_lifecycle(&self.state.header, hospital, bucket_name)?;
         if !rules.is_some_and(|rules| rules.revision == rules_revision && !rules.is_paused)
+            || rules_revision < tables.find_last_possible_loss(&self.state.header, hospital)?
             || tables.may_report_rollback(&self.state, hospital)?
         {
             return Err(Refusal::PreconditionFailed.into());

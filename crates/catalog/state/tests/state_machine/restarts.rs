@@ -174,3 +174,28 @@ fn successor_of_a_locked_bucket_that_is_deleted_before_the_confirmation_keeps_it
         assert_eq!(page.had_object_lock, (!is_confirmed).then_some(true));
     }
 }
+
+#[test]
+fn closure_of_a_lease_confirms_no_other_lease_of_its_gateway() {
+    let mut catalog = start_catalog();
+    catalog.put_version("old");
+    catalog.harness.catalog.open_lease(WRITER);
+    let is_ambiguous = || {
+        let response = catalog.harness.run_query(CALLER, build_lookup("old"));
+        response.unwrap().lost_until_unix_ms.is_some()
+    };
+    start_epoch(&catalog, 0);
+    let command = InternalCommand::RecordRestart;
+    catalog.harness.apply_internal(command).unwrap();
+    let leases = catalog.harness.machine.get_view().list_unclosed_leases();
+    let leases = leases.unwrap().into_iter().rev();
+    for unclosed in leases.filter(|unclosed| unclosed.lease.gateway == WRITER) {
+        assert!(is_ambiguous());
+        let closure = Command::CloseLease {
+            lease: unclosed.lease.id,
+        };
+        let caller = Identity::Gateway(WRITER);
+        catalog.harness.apply_client(caller, closure).unwrap();
+    }
+    assert!(!is_ambiguous());
+}
