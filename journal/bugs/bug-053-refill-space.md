@@ -16,4 +16,4 @@ file alone exceed a disk that the old file fills by more than half, so deleting 
 allowed it. An import straight from the stream would halve the need, but openraft treats a failed installation as fatal, and a
 broken connection must not be.
 
-**Expected failure:** `refill_does_not_fit`.
+**The refill** no longer needs that space: see [bug 1622](bug-1622-refill-waits-for-space.md).

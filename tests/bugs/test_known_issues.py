@@ -16,7 +16,7 @@ import pytest
 
 DIRECTORY = Path(__file__).parent
 CASES = sorted(path.stem for path in DIRECTORY.glob("cases/*.py"))
-KNOWN_ISSUES = {"full_catalog_with_sealed_keys", "refill_does_not_fit"}
+KNOWN_ISSUES = {"full_catalog_with_sealed_keys"}
 EXPECTED_FAILURE = pytest.mark.xfail(reason="known issue", raises=AssertionError, strict=False)
 MISSING_CAPABILITY_EXIT_STATUS = 77
 CORES_PER_CASE = 4

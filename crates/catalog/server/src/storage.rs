@@ -216,7 +216,6 @@ async fn wait_until_refillable(
     position: Option<LogPosition>,
     reason: &str,
 ) -> Result<(), ReplicaError> {
-    integrity::wait_for_refill_space(directory).await?;
     let incarnation = position
         .filter(|_| record.group.is_none())
         .map(|position| position.incarnation);

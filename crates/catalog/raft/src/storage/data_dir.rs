@@ -134,6 +134,16 @@ impl DataDir {
         (has_moved(LOG_NAME) || has_moved(STATE_NAME)) && !has_moved(RECORD_NAME)
     }
 
+    /// Returns the size of the largest retired state file, or 0 if there is none.
+    pub fn get_retired_state_size(&self) -> u64 {
+        let entries = fs::read_dir(self.0.join(RETIRED_NAME))
+            .into_iter()
+            .flatten()
+            .flatten();
+        let sizes = entries.map(|entry| Self(entry.path()).get_state_size());
+        sizes.max().unwrap_or(0)
+    }
+
     pub fn remove_retired_files(&self) -> Result<(), ReplicaError> {
         self.remove_subdirectory(RETIRED_NAME)
     }
@@ -286,7 +296,9 @@ impl DataDir {
     /// Reads the record. An empty directory gets a new Raft ID that belongs to no group.
     pub fn load_record(&self, host: CatalogHostId) -> Result<ReplicaRecord, ReplicaError> {
         if !self.contains_any(&[RECORD_NAME, STATE_NAME, LOG_NAME])? {
-            self.check_file_system_size()?;
+            if !self.contains_any(&[RETIRED_NAME])? {
+                self.check_file_system_size()?;
+            }
             self.save_record(&ReplicaRecord::generate(host))?;
         }
         let path = self.0.join(RECORD_NAME);

@@ -3,6 +3,7 @@
 //! What openraft calls building a snapshot is only a checkpoint here: it makes the applied state
 //! durable and copies nothing. A snapshot for another replica is a read transaction.
 
+use super::consuming_reader::ConsumingReader;
 use super::{ChainHash, WriterThreads, run_blocking};
 use crate::ReplicaError;
 use crate::restart::Epoch;
@@ -297,7 +298,7 @@ impl RaftStateMachine<TypeConfig> for StateStore {
         };
         let state = self.state.clone();
         let import = move || {
-            state.import_snapshot(BufReader::new(file))?;
+            state.import_snapshot(BufReader::new(ConsumingReader::new(file)))?;
             AppliedState::decode(state.get_raft_metadata()?.as_deref())
         };
         let applied = run_blocking(import).await.map_err(io::Error::other)?;

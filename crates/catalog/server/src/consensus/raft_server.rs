@@ -3,8 +3,9 @@
 use super::identity::check_leader_commits;
 use super::network::Permission;
 use super::read_index::check_vote;
-use super::transfer::receive_export;
+use super::transfer::{discard_export, receive_export};
 use crate::error::{RequestError, build_unavailable};
+use crate::integrity::{free_retired_space, needs_retired_space};
 use crate::internal::{AppendReply, RaftMessage};
 use crate::replica::Replica;
 use crate::service::send_reply;
@@ -112,6 +113,16 @@ impl Exchange<'_> {
         let _permit = permit.map_err(|_| build_unavailable("another snapshot is in transit"))?;
         let path = replica.directory.get_path();
         let mut receive_file = async || {
+            if needs_retired_space(&replica.directory)? {
+                let export = async {
+                    send_reply(self.stream, ()).await?;
+                    discard_export(self.stream).await
+                };
+                free_retired_space(replica, vote.leader_id.node_id.host, &meta, export).await?;
+                return Err(
+                    build_unavailable("it now has space for the snapshot; repeat it").into(),
+                );
+            }
             let mut file = tempfile::tempfile_in(path).with_path(path)?;
             send_reply(self.stream, ()).await?;
             receive_export(self.stream, &file, path).await?;

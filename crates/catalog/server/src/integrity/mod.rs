@@ -14,6 +14,7 @@ pub use confirmation::{
 };
 pub use quarantine::{Quarantine, find_fault};
 pub use refill::{
-    REFILL_SIZE_FACTOR, remove_retired_files, wait_for_healthy_quorum, wait_for_refill_space,
+    REFILL_SIZE_FACTOR, free_retired_space, needs_retired_space, remove_retired_files,
+    wait_for_healthy_quorum,
 };
 pub use verification::{open_confirmed_snapshot, run_comparisons, run_scrubber, scrub_rows};

@@ -1,13 +1,15 @@
 //! Retires the files of a corrupt data directory, once the other replicas can refill it (I18).
 
+use crate::error::{RequestError, build_unavailable};
 use crate::internal::{Dialer, HostProbe, InternalRequest, PeerRequest};
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
+use coravel_catalog_raft::restart::groups::has_host_majority;
 use coravel_catalog_raft::restart::{Epoch, ProbeRound, find_leader, has_active_quorum};
 use coravel_catalog_raft::storage::{DataDir, ReplicaRecord, run_blocking};
-use coravel_catalog_raft::types::ReplicaId;
+use coravel_catalog_raft::types::{ReplicaId, SnapshotMeta};
 use coravel_runtime::Priority;
-use coravel_types::CatalogIncarnation;
+use coravel_types::{CatalogHostId, CatalogIncarnation};
 use futures::future::join_all;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +19,8 @@ use tokio::time::{Instant, sleep, timeout};
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
-/// A refill stores the export and the new state file, each at most as large as the old file.
+/// A snapshot stores the export and the new state file, each at most as large as the old file. On a
+/// file system with holes, the export shrinks while the new file grows.
 pub const REFILL_SIZE_FACTOR: u64 = 2;
 
 /// Waits until the other voters have a quorum, and a leader whose state hash is confirmed.
@@ -38,11 +41,8 @@ pub async fn wait_for_healthy_quorum(
         if has_active_quorum(&round, epoch)
             && let Some(leader) = find_leader(&round, epoch)
         {
-            let (group, request) = (record.group, PeerRequest::GetReadIndex);
-            let request = InternalRequest::Peer { group, request };
-            let call = dialer.call_host::<u64>(leader.host, Priority::Foreground, &request);
             // A directory without a group has never received an entry, and may not send this request.
-            if group.is_none() || matches!(timeout(PROBE_TIMEOUT, call).await, Ok(Ok(_))) {
+            if record.group.is_none() || is_confirmed_leader(dialer, record, leader.host).await {
                 return probes.remove(&leader).expect("the leader has answered");
             }
         }
@@ -53,6 +53,14 @@ pub async fn wait_for_healthy_quorum(
         }
         sleep(PROBE_INTERVAL).await;
     }
+}
+
+/// Returns whether `host` leads a quorum, and a majority of the voters has confirmed its state hash.
+async fn is_confirmed_leader(dialer: &Dialer, record: &ReplicaRecord, host: CatalogHostId) -> bool {
+    let (group, request) = (record.group, PeerRequest::GetReadIndex);
+    let request = InternalRequest::Peer { group, request };
+    let call = dialer.call_host::<u64>(host, Priority::Foreground, &request);
+    matches!(timeout(PROBE_TIMEOUT, call).await, Ok(Ok(_)))
 }
 
 async fn probe_other_hosts(
@@ -84,23 +92,41 @@ async fn probe_other_hosts(
     replies.into_iter().flatten().collect()
 }
 
-/// Waits until a refill fits beside the files of `directory`.
-pub async fn wait_for_refill_space(directory: &DataDir) -> Result<(), ReplicaError> {
-    loop {
-        let needed_bytes = directory.get_state_size() * REFILL_SIZE_FACTOR;
-        let free_bytes = directory.measure_space()?.free_bytes;
-        if free_bytes >= needed_bytes {
+/// Returns whether a snapshot may not fit beside the retired files.
+pub fn needs_retired_space(directory: &DataDir) -> Result<bool, ReplicaError> {
+    let needed_bytes = directory.get_retired_state_size() * REFILL_SIZE_FACTOR;
+    Ok(directory.measure_space()?.free_bytes < needed_bytes)
+}
+
+/// Deletes the retired files before the refill, once `leader` has shown that they are not the only
+/// right copy (I18).
+///
+/// The restart rule admits its snapshot only after a quorum without this replica has committed a
+/// fresh entry, so that quorum has every commit. `export` succeeds only if the leader has read every
+/// row, and they have its state hash.
+pub async fn free_retired_space(
+    replica: &Replica,
+    leader: CatalogHostId,
+    meta: &SnapshotMeta,
+    export: impl Future<Output = Result<(), RequestError>>,
+) -> Result<(), RequestError> {
+    let check_leader = async || {
+        let voter_sets = meta.last_membership.membership().get_joint_config();
+        if has_host_majority(voter_sets, replica.configured_addresses.len())
+            && is_confirmed_leader(&replica.dialer, &replica.log.get_record(), leader).await
+        {
             return Ok(());
         }
-        let path = directory.get_path();
-        tracing::error!(
-            ?path,
-            free_bytes,
-            needed_bytes,
-            "the data directory is corrupt, and a refill does not fit beside its files; enlarge the disk, or stop the replica and move the files to another disk"
-        );
-        sleep(WARNING_INTERVAL).await;
-    }
+        let reason = "a snapshot does not fit beside the retired files, which stay until a majority of the hosts confirms the leader's state";
+        tracing::error!(%leader, "{reason}");
+        Err(build_unavailable(reason))
+    };
+    check_leader().await?;
+    export.await?;
+    check_leader().await?;
+    tracing::warn!(%leader, "deleting the retired files to make space for the refill; the leader has exported a confirmed state");
+    let directory = replica.directory.clone();
+    Ok(run_blocking(move || directory.remove_retired_files()).await?)
 }
 
 /// Deletes the retired files once the replica is a voter again, and its state hash is confirmed.

@@ -37,7 +37,7 @@ const GROWTH_BYTES_PER_KEY: u64 = 512;
 const COPIED_BYTES_PER_KEY: u64 = 32 << 10;
 /// The keys of one `DeleteObjects` request of S3.
 const MAX_DELETED_KEY_COUNT: usize = 1000;
-/// From the warning on, the state file can grow by a third before a refill no longer fits.
+/// From the warning on, the state file can grow by a third before a snapshot may not fit beside it.
 const REFILL_WARNING_FACTOR: u64 = REFILL_SIZE_FACTOR + 1;
 
 /// Commands in the order in which a filling disk refuses them.
@@ -366,7 +366,7 @@ fn describe_refill_shortage(report: DiskReport) -> Option<String> {
     (report.free_bytes < report.state_bytes * REFILL_WARNING_FACTOR).then(|| {
         format!(
             "its free space is below {REFILL_WARNING_FACTOR} times the size of the state file, and \
-             a refill after corruption needs {REFILL_SIZE_FACTOR} times: enlarge the disk"
+             a snapshot from the leader needs up to {REFILL_SIZE_FACTOR} times: enlarge the disk"
         )
     })
 }

@@ -14,6 +14,7 @@ use coravel_types::{
     CatalogHostId, Identity, NodeId, OperatorId, Revocation, SegmentId, SoftwareVersion,
 };
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::{fs, process, time::Duration};
 use tempfile::TempDir;
@@ -109,12 +110,14 @@ async fn assert_leader_stays(
     let leader = cluster.find_leader().await;
     let term = cluster.describe_host(leader).await.term;
     inject_fault(&cluster, &proxies, leader).await;
+    // A handover that has begun delays the write until an election.
+    cluster.create_bucket("first").await;
     assert_eq!(cluster.describe_host(leader).await.term, term);
 }
 
 #[tokio::test]
 async fn leader_stays_beside_three_followers_with_blocked_outgoing_traffic() {
-    assert_leader_stays(async |cluster, proxies, leader| {
+    assert_leader_stays(async |_, proxies, leader| {
         let blocked_hosts = &list_other_hosts(&[leader])[1..];
         for ((host, _), proxy) in proxies {
             proxy
@@ -122,7 +125,6 @@ async fn leader_stays_beside_three_followers_with_blocked_outgoing_traffic() {
                 .store(blocked_hosts.contains(host), Relaxed);
         }
         tokio::time::sleep(Duration::from_secs(8)).await;
-        cluster.list_buckets_on_host(leader).await.unwrap();
     })
     .await;
 }
@@ -579,12 +581,21 @@ async fn paused_voter_does_not_retain_the_log_on_a_low_disk() {
     check_paused_voter(cluster, ROUND_BYTES).await;
 }
 
-struct TmpfsMount(TempDir);
+struct TmpfsMount(PathBuf);
+
+impl TmpfsMount {
+    fn new(path: &Path, size_bytes: usize) -> Self {
+        let mut command = process::Command::new("mount");
+        command.args(["-t", "tmpfs", "-o", &format!("size={size_bytes}"), "tmpfs"]);
+        assert!(command.arg(path).status().unwrap().success());
+        Self(path.to_owned())
+    }
+}
 
 impl Drop for TmpfsMount {
     fn drop(&mut self) {
         let mut command = process::Command::new("umount");
-        drop(command.arg("--lazy").arg(self.0.path()).status());
+        drop(command.arg("--lazy").arg(&self.0).status());
     }
 }
 
@@ -592,15 +603,53 @@ impl Drop for TmpfsMount {
 #[ignore = "mounts a file system, which needs root"]
 async fn paused_voter_retains_at_most_a_sixteenth_of_the_file_system() {
     const SIZE_BYTES: usize = 384 << 20;
-    let mount = TmpfsMount(TempDir::new().unwrap());
-    let mut command = process::Command::new("mount");
-    command.args(["-t", "tmpfs", "-o", &format!("size={SIZE_BYTES}"), "tmpfs"]);
-    assert!(command.arg(mount.0.path()).status().unwrap().success());
-    let cluster = Cluster::create_in(TempDir::new_in(mount.0.path()).unwrap());
+    let directory = TempDir::new().unwrap();
+    let mount = TmpfsMount::new(directory.path(), SIZE_BYTES);
+    let cluster = Cluster::create_in(TempDir::new_in(&mount.0).unwrap());
     let cluster = start_without_retained_log(cluster, |_| ()).await;
     // A purge removes whole log files.
     let file_bytes = SIZE_BYTES / 64 + SETTING_SIZE_BYTES;
     check_paused_voter(cluster, SIZE_BYTES / 16 + file_bytes).await;
+}
+
+#[tokio::test]
+#[ignore = "mounts a file system, which needs root"]
+async fn refill_deletes_old_files_early_only_after_a_complete_export() {
+    let (mut cluster, proxies) = start_with_proxies().await;
+    let writer = Writer::open(cluster.create_client(GATEWAY)).await;
+    writer.create_bucket("first").await.unwrap();
+    cluster.stop_host(0).await;
+    let data_dir = cluster.get_data_dir(0);
+    let record = fs::read(data_dir.join("replica")).unwrap();
+    let _mount = TmpfsMount::new(&data_dir, 28 << 20);
+    fs::write(data_dir.join("replica"), record).unwrap();
+    fs::write(data_dir.join("state.redb"), vec![0; 22 << 20]).unwrap();
+    for index in 0..SETTING_COUNT {
+        let (bucket, name) = (None, format!("setting{index}"));
+        let sealed = vec![0; SETTING_SIZE_BYTES].into();
+        writer
+            .create_setting(SettingName { bucket, name }, sealed)
+            .await
+            .unwrap();
+    }
+    let limit_transfers = |max_bytes| {
+        for host in list_other_hosts(&[0]) {
+            proxies[&(host, 0)]
+                .max_total_bytes
+                .store(max_bytes, Relaxed);
+        }
+    };
+    limit_transfers(ROUND_BYTES * 9 / 10);
+    cluster.spawn_host(0);
+    wait_until("the replica has joined", async || {
+        (cluster.describe_host(0).await.phase == "catching up").then_some(())
+    })
+    .await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(data_dir.join("retired/0-1/state.redb").exists());
+    limit_transfers(usize::MAX);
+    cluster.start_hosts(&[]).await;
+    cluster.assert_buckets(&["first"]).await;
 }
 
 async fn replace_host(cluster: &Cluster, old: u32, new: u32, address: String) {

@@ -15,6 +15,8 @@ pub struct Proxy {
     pub refuses_connections: Arc<AtomicBool>,
     /// A larger read ends its connection's traffic, as on a path that drops full packets.
     pub max_size_bytes: Arc<AtomicUsize>,
+    /// A connection ends once it has carried more than this in one direction.
+    pub max_total_bytes: Arc<AtomicUsize>,
     delay: Duration,
 }
 
@@ -26,6 +28,7 @@ impl Proxy {
             is_blocked: Arc::default(),
             refuses_connections: Arc::default(),
             max_size_bytes: Arc::new(usize::MAX.into()),
+            max_total_bytes: Arc::new(usize::MAX.into()),
             delay,
         };
         tokio::spawn(proxy.clone().accept_connections(listener, target_address));
@@ -48,9 +51,12 @@ impl Proxy {
     }
 
     async fn forward_bytes(self, mut reader: OwnedReadHalf, mut writer: OwnedWriteHalf) {
-        let mut buffer = vec![0; 1 << 16];
+        let (mut buffer, mut total_bytes) = (vec![0; 1 << 16], 0);
         while let Ok(size @ 1..) = reader.read(&mut buffer).await {
-            if size > self.max_size_bytes.load(Relaxed) {
+            total_bytes += size;
+            if size > self.max_size_bytes.load(Relaxed)
+                || total_bytes > self.max_total_bytes.load(Relaxed)
+            {
                 return;
             }
             tokio::time::sleep(self.delay).await;
