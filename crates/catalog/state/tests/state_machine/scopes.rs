@@ -44,7 +44,7 @@ fn report_problems(leader: &Leader, process: Identity, problem_count: usize) {
 
 #[test]
 fn party_sees_its_own_problems_however_many_others_have() {
-    let mut leader = Leader::with_event_log();
+    let mut leader = Leader::with_feature_level(FeatureRange::SERVED.min);
     for node in (0..4).flat_map(list_operator_nodes) {
         report_problems(&leader, Identity::Node(node), 8);
     }

@@ -89,15 +89,15 @@ fn replicas_set_the_target_of_an_outdated_command_and_nodes_do_not() {
 
 #[test]
 fn lost_level_returns_once_four_operators_report_it_and_every_process_supports_it() {
-    let mut leader = Leader::new();
-    register_nodes(&leader.harness, 7);
-    for (operator_count, gateway_level, expected) in [(3, 7, 1), (4, 5, 1), (4, 7, 6)] {
+    let mut leader = Leader::with_feature_level(FeatureLevel(9));
+    register_nodes(&leader.harness, 11);
+    for (operator_count, gateway_level, expected) in [(3, 11, 9), (4, 9, 9), (4, 11, 10)] {
         register_software(&leader.harness, CALLER, gateway_level).unwrap();
         for &node in leader.harness.machine.get_map().nodes.keys() {
             let level = match node.operator.0 {
-                0..3 => 7,
-                operator if operator < operator_count => 6,
-                _ => 1,
+                0..3 => 11,
+                operator if operator < operator_count => 10,
+                _ => 9,
             };
             leader.send_report(node, |report| {
                 report.max_feature_level = FeatureLevel(level)
@@ -111,13 +111,15 @@ fn lost_level_returns_once_four_operators_report_it_and_every_process_supports_i
 #[test]
 fn lost_level_waits_for_a_majority_of_replicas_and_for_no_process_that_is_down() {
     let mut leader = Leader::new();
+    let raise = InternalCommand::RaiseFeatureLevel(FeatureLevel(9));
+    leader.harness.apply_internal(raise).unwrap();
     let hosts = [0, 1, 2].map(CatalogHostId);
     let addresses = hosts.map(|host| (host, format!("host:{host}"))).into();
     leader
         .harness
         .apply_internal(InternalCommand::SetCatalogAddresses(addresses))
         .unwrap();
-    register_nodes(&leader.harness, 6);
+    register_nodes(&leader.harness, 10);
     let (down_node, down_gateway) = (
         build_node_id(5, 0),
         GatewayId {
@@ -126,15 +128,15 @@ fn lost_level_waits_for_a_majority_of_replicas_and_for_no_process_that_is_down()
         },
     );
     for identity in [Identity::Node(down_node), Identity::Gateway(down_gateway)] {
-        register_software(&leader.harness, identity, 2).unwrap();
+        register_software(&leader.harness, identity, 9).unwrap();
     }
     for &node in leader.harness.machine.get_map().nodes.keys() {
         if node != down_node {
-            leader.send_report(node, |report| report.max_feature_level = FeatureLevel(6));
+            leader.send_report(node, |report| report.max_feature_level = FeatureLevel(10));
         }
     }
-    for (host, expected) in hosts.into_iter().zip([1, 6]) {
-        register_software(&leader.harness, Identity::Catalog(host), 6).unwrap();
+    for (host, expected) in hosts.into_iter().zip([9, 10]) {
+        register_software(&leader.harness, Identity::Catalog(host), 10).unwrap();
         leader.apply_due_commands();
         assert_eq!(get_level(&leader.harness), expected);
     }
