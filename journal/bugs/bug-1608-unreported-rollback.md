@@ -20,7 +20,7 @@ removes it. Meanwhile the restart counts as a loss of its hospital (`restarts.rs
 **Cost.** A lookup reads one more row, which is normally empty. If a gateway dies with the whole catalog and stays down, its hospital's rules are paused until they are put again, and dates
 between an older version and the restart get 200 or 412.
 
-**Tests.** Those of `state_machine/restarts.rs`.
+**Tests.** Those of `state_machine/restarts.rs`, and `test_confirmed_disks_count_as_a_loss_until_every_gateway_has_reported`.
 
 **Three more finds** by a model tester, on the first fix:
 

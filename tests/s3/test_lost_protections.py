@@ -6,13 +6,16 @@ import os
 import shutil
 import subprocess
 from collections.abc import Callable
+from datetime import UTC, datetime, timedelta
+from email.utils import format_datetime
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from cluster import BINARY, PREVIOUS_BINARY, Cluster, expect_error, run_command, start_cluster, wait_until
+from cluster import BINARY, PREVIOUS_BINARY, Cluster, expect_error, is_listening, run_command, start_cluster, wait_until
 from lifecycle_rules import AFTER_ONE_DAY, put_rules
+from raw_client import RawClient
 from samples import check_object, put_version, read_time, set_versioning
 from test_erasure import (
     COMPLETE,
@@ -129,6 +132,32 @@ def test_rollback_of_a_finished_object_restore_stops_the_catalog() -> None:
         cluster.run_gateway_command("object", "restore", f"s3://{bucket}", "--to", time)
         roll_back_replicas(cluster)
         wait_until(lambda: has_problem(cluster, "in a rollback of its disks"), "the refusal", timeout_s=60)
+
+
+def test_confirmed_disks_count_as_a_loss_until_every_gateway_has_reported() -> None:
+    with start_cluster("--gateways", 2) as cluster:
+        s3, bucket = cluster.create_client(1), cluster.create_bucket()
+        s3.put_object(Bucket=bucket, Key="scan", Body=b"scan")
+        date = s3.head_object(Bucket=bucket, Key="scan")["LastModified"] + timedelta(seconds=1)
+        wait_until(lambda: datetime.now(UTC) > date + timedelta(seconds=1), "a later second")
+        raw, replicas = RawClient(cluster, 1), cluster.list_processes(role="catalog")
+
+        def get_conditional_status() -> int:
+            headers = {"if-modified-since": format_datetime(date.astimezone(UTC), usegmt=True)}
+            return raw.send_signed("GET", f"/{bucket}/scan", headers).status
+
+        assert get_conditional_status() == 304
+        for process in [*replicas, cluster.get_gateway(0)]:
+            cluster.stop_process(process)
+        for host, replica in enumerate(replicas[:3]):
+            cluster.spawn_process(replica)
+            wait_until(
+                lambda replica=replica: is_listening(int(replica["listen_address"].split(":")[1])), "the replica's port"
+            )
+            cluster.run_admin_command("catalog", "confirm-disk", host)
+        wait_until(lambda: get_conditional_status() == 200, "an ambiguous date", timeout_s=60)
+        cluster.start_process(cluster.get_gateway(0))
+        wait_until(lambda: get_conditional_status() == 304, "the gateway's report", timeout_s=60)
 
 
 def test_object_restore_refuses_a_time_whose_writes_may_be_lost() -> None:
