@@ -20,5 +20,5 @@ fixed bug.
 | Security | [identity](identity.md), [isolation](isolation.md), [joining](joining.md), [privacy-check](privacy-check.md) |
 | Operations | [operations](operations.md), [adoption](adoption.md), [status-and-events](status-and-events.md), [upgrades](upgrades.md), [old-releases](old-releases.md) |
 | Testing | [simulation](simulation.md), [fault-tests](fault-tests.md), [runbook-tests](runbook-tests.md), [ci](ci.md), [intermittent-failures](intermittent-failures.md), [refused-submission](refused-submission.md), [long-tests-0.5](long-tests-0.5.md), [long-tests-0.6](long-tests-0.6.md), [long-tests-0.10](long-tests-0.10.md) |
-| Reviews | [independent-check](independent-check.md), [newcomer-review](newcomer-review.md), [dependency-review](dependency-review.md), [leads-ordering](leads-ordering.md), [leads-repair](leads-repair.md), [leads-s3](leads-s3.md), [leads-store](leads-store.md) |
+| Reviews | [independent-check](independent-check.md), [no-fix-arguments](no-fix-arguments.md), [newcomer-review](newcomer-review.md), [dependency-review](dependency-review.md), [leads-ordering](leads-ordering.md), [leads-repair](leads-repair.md), [leads-s3](leads-s3.md), [leads-store](leads-store.md) |
 | Figures of releases | [performance-0.3](performance-0.3.md), [figures-0.9](figures-0.9.md), [figures-0.10](figures-0.10.md) |

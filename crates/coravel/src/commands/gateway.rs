@@ -51,7 +51,8 @@ impl GatewayArguments {
                 .await
                 .is_ok(),
             "no upload lease within {READY_TIMEOUT:?}: the catalog is unreachable, has no \
-             placement groups yet, or has revoked this gateway"
+             placement groups yet, has revoked this gateway, or serves a feature level that this \
+             release does not"
         );
         Ok(client)
     }

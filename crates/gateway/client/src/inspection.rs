@@ -7,7 +7,9 @@ use crate::{Client, Result};
 use bytes::Bytes;
 use coravel_protocol::command::ObjectName;
 use coravel_protocol::node::NodeFailure;
+use coravel_protocol::query::GetPosition;
 use coravel_protocol::versions::VersionName;
+use coravel_rpc::CatalogError;
 use coravel_segment::{SegmentDecoder, SegmentEncoder, SegmentError};
 use coravel_transport::StreamOptions;
 use coravel_types::{
@@ -204,6 +206,17 @@ impl Client {
         compares_bytes: bool,
     ) -> Result<ObjectReport> {
         let object = self.lookup_version(name, version).await?;
+        // With an older map, or none, intact projections would seem absent.
+        let map_version = self.run_query(GetPosition {}).await?.map_version;
+        let map = self
+            .0
+            .monitor
+            .get_view()
+            .wait_for_version(map_version)
+            .await;
+        map.map_err(|error| CatalogError::Unavailable {
+            reason: error.to_string(),
+        })?;
         let segments = futures::stream::iter(object.get_segments().to_vec())
             .map(|segment| self.examine_segment(segment, compares_bytes))
             .buffered(CONCURRENCY);
