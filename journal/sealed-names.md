@@ -36,6 +36,20 @@ The feed gets every key of a successful mutation, and a reader finds out what th
 must be complete: the index may keep the key of an upload that the catalog aborted, and the first listing that meets it removes it.
 A cursor names its commit and branch, because a rollback repeats sequence numbers in the same incarnation.
 
+## The feed of a full catalog
+
+A deletion appends its key to the feed, so it freed no space for a day (bug 1650). Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| `Trim` with a later time | It waits for every older lease to close, and it also removes the tombstones that a returning node needs |
+| No entry for a deletion | An erased key would stay in each gateway's index until a listing meets it |
+| Trim everything as soon as the catalog is full | A recursive deletion would scan the bucket for each page |
+| **`TrimFeeds`, for the changes after which the catalog has been full for 5 s** | A gateway that follows the feed every 3 s keeps its index. An idle one, which reads it every 30 s, may scan |
+
+A scan that takes longer than 5 s can start again for as long as the catalog stays full and deletions continue. The entries of the marker queue stay for
+`tombstone_retention`: they have no object key, and a change does not record the time by which its entry could be found.
+
 ## The index
 
 | Option | Verdict |
@@ -96,7 +110,8 @@ Three alternating runs of one release build on a 32-core AMD EPYC with tmpfs. Th
 
 A second attempt, with the default from the finalization of level 10, passed all of `tests/s3`. It failed `full_catalog_with_long_keys`: with a sealed bucket, the catalog
 was still full 20 s after the deletion of every object, and with a plain one it recovered in 5.6 s. The probable cause, from reading, is the feed, which keeps the key of each PUT
-and each deletion for `tombstone_retention`. A full catalog could trim the feed early, since a gap only causes a scan. That is untried, and the default waits for it.
+and each deletion for `tombstone_retention`. A full catalog could trim the feed early, since a gap only causes a scan. It now [does](#the-feed-of-a-full-catalog), which ends the refusals on
+256 MiB, but not on that test's 96 MiB (bug 1650).
 
 ## Mistakes found on the way
 

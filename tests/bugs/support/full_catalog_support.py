@@ -6,14 +6,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import MIB, Cluster, log_message, wait_until
 
-# The default of storage.reserved_bytes on a file system of 96 MiB.
-RESERVED_BYTES = 24 * MIB
+# On a small file system, the default of storage.reserved_bytes is its size divided by this.
+RESERVE_DIVISOR = 4
 SHORTAGE_BYTES = MIB // 4
 LOCATION_DOCUMENT = "<CreateBucketConfiguration><LocationConstraint>{}</LocationConstraint></CreateBucketConfiguration>"
 REFUSAL_MESSAGE = "disks are almost full"
 
 
-def is_recovery_blocked(object_count, key_length, headers, deletion_timeout_s, location=None):
+def is_recovery_blocked(object_count, key_length, headers, deletion_timeout_s, location=None, file_system_mib=96):
     def format_key(index):
         return str(index).zfill(key_length)
 
@@ -28,7 +28,7 @@ def is_recovery_blocked(object_count, key_length, headers, deletion_timeout_s, l
     with Cluster("full-catalog") as cluster:
         for name in cluster.list_names("catalog"):
             cluster.kill_process(name)
-            cluster.mount_tmpfs(name, "96m")
+            cluster.mount_tmpfs(name, f"{file_system_mib}m")
             cluster.start_process(name)
         client = cluster.create_client()
         body = location and LOCATION_DOCUMENT.format(location).encode()
@@ -42,8 +42,9 @@ def is_recovery_blocked(object_count, key_length, headers, deletion_timeout_s, l
         assert len(keys) > object_count / 2, f"stored_count={len(keys)}"
         # The rows take their space at the next checkpoint.
         time.sleep(3)
+        reserved_bytes = file_system_mib * MIB // RESERVE_DIVISOR
         for mount in cluster.mounts:
-            (mount / "padding").write_bytes(bytes(shutil.disk_usage(mount).free - RESERVED_BYTES + SHORTAGE_BYTES))
+            (mount / "padding").write_bytes(bytes(shutil.disk_usage(mount).free - reserved_bytes + SHORTAGE_BYTES))
         assert wait_until(lambda: cluster.get_status()["catalog"]["is_full"], 20) is not None
         refusal = send_upload(cluster, "new")
         log_message(f"{refusal=}")

@@ -203,10 +203,16 @@ impl Key {
             .add_integer(is_inherited)
     }
 
-    pub fn for_feed_entry(bucket: BucketNumber, sequence: u64) -> Self {
+    pub fn for_all_feeds() -> Self {
         Self::from_integer(MarkerKind::FeedEntry as u8)
-            .add_integer(bucket.0)
-            .add_integer(sequence)
+    }
+
+    pub fn for_feed(bucket: BucketNumber) -> Self {
+        Self::for_all_feeds().add_integer(bucket.0)
+    }
+
+    pub fn for_feed_entry(bucket: BucketNumber, sequence: u64) -> Self {
+        Self::for_feed(bucket).add_integer(sequence)
     }
 
     pub fn for_bucket_marker(hospital: HospitalId, bucket: &str) -> Self {

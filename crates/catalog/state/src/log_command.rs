@@ -214,6 +214,15 @@ pub enum InternalCommand {
     /// From `LOSS_TIMER_LEVEL`. Replaces the timers from which the next leader starts.
     #[n(480)]
     SetLossTimers(#[n(0)] LossTimers),
+    /// From `FeatureLevel::GUARDED_ERASURE`. Removes some of the changes that were recorded by
+    /// `through_index` from the feeds of these buckets.
+    #[n(490)]
+    TrimFeeds {
+        #[n(0)]
+        bucket_numbers: Vec<u64>,
+        #[n(1)]
+        through_index: CommitIndex,
+    },
 }
 
 /// Apply gives the new version, and each changed assignment and slot holder, the command's index.

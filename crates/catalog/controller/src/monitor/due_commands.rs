@@ -14,7 +14,7 @@ const MAX_RELEASE_COUNT: usize = 4096;
 /// A release wakes every node and delays the gateways' lookups, so a large cluster collects them.
 const RELEASE_INTERVAL_PER_HUNDRED_NODES: Duration = Duration::from_millis(200);
 /// Bounds the cleanup of one poll. At four polls a second it allows 16,384 rows a second.
-const MAX_CLEANUP_COMMAND_COUNT: usize = 8;
+pub(super) const MAX_CLEANUP_COMMAND_COUNT: usize = 8;
 /// An expired lease's segments are kept for `grace_period`, but for at most this many times
 /// `lease_timeout` once its gateway is revoked, or has an open lease and so can extend that time.
 const LEASE_RETENTION_FACTOR: u32 = 4;

@@ -6,6 +6,7 @@ mod cluster_health;
 mod config;
 mod coverage;
 mod due_commands;
+mod feed_trimming;
 mod lag;
 mod loss_timers;
 mod losses;
@@ -36,6 +37,7 @@ use coravel_types::{
     ClusterMap, CommitIndex, DiskHealth, GatewayId, GroupId, HospitalId, Identity, LeaseId,
     MapVersion, NodeId, OperatorId, SegmentId, Slot,
 };
+use feed_trimming::FeedTrimming;
 use lag::CommitTimes;
 use node_state::{NodeObservation, OwnedGroup};
 use reachability::IntervalCount;
@@ -72,6 +74,7 @@ pub struct Monitor {
     audit_failure_counts: BTreeMap<OperatorId, u64>,
     cut_off_report_times: BTreeMap<OperatorId, Instant>,
     commit_times: CommitTimes,
+    feed_trimming: FeedTrimming,
     /// For each loss that only a status reveals, when this leader first saw it and its age then.
     /// `None` before this term's first status.
     status_losses: Option<BTreeMap<Loss, (Instant, Duration)>>,
@@ -104,6 +107,7 @@ impl Monitor {
             audit_failure_counts: BTreeMap::new(),
             cut_off_report_times: BTreeMap::new(),
             commit_times: CommitTimes::default(),
+            feed_trimming: FeedTrimming::default(),
             status_losses: None,
             verifications: BTreeMap::new(),
             tail_planners: BTreeMap::new(),

@@ -183,12 +183,14 @@ async fn propose_due_commands(replica: &Replica, leadership: &Leadership) {
         let has_lease = may_serve(replica);
         let missing_lease = (!has_lease || is_gate_closed(replica))
             .then(|| leadership.lease.build_missing_lease(replica));
+        let is_full = replica.disk_space.is_quorum_low();
         let poll = leadership.run_on_monitor(replica, move |monitor, state| {
             let now = Instant::now();
             monitor.observe_lease(missing_lease, now);
             let mut commands = Vec::new();
             if has_lease {
                 commands = monitor.poll_commands(state, now, clock.get_unix_ms())?;
+                commands.extend(monitor.poll_feed_commands(state, is_full, now)?);
             }
             commands.extend(monitor.poll_dated_commands(state, host, now, read_wall_clock_ms())?);
             Ok(commands)

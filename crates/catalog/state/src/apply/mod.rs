@@ -384,6 +384,10 @@ impl ApplyTransaction {
                 Ok(self.end_grace_periods(*through_unix_ms, unconfirmed_hospitals)?)
             }
             InternalCommand::Trim { through_unix_ms } => Ok(self.trim_tables(*through_unix_ms)?),
+            InternalCommand::TrimFeeds {
+                bucket_numbers,
+                through_index,
+            } => self.trim_feeds(bucket_numbers, *through_index),
             InternalCommand::TrimKeyPeriods { through_unix_ms } => {
                 self.trim_key_periods(*through_unix_ms)
             }

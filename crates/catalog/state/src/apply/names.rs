@@ -3,12 +3,12 @@
 use super::{ApplyTransaction, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
-use crate::records::{BucketRecord, FeedRecord, MutationRecord, WriteOrder};
-use crate::tables::{BUCKETS, FEED, MARKER_QUEUE, NAME_KEYS};
+use crate::records::{BucketNumber, BucketRecord, FeedRecord, MutationRecord, WriteOrder};
+use crate::tables::{BUCKETS, FEED, MARKER_QUEUE, NAME_KEYS, Tables};
 use coravel_protocol::command::{Mutation, Operation, Refusal};
 use coravel_protocol::names::{MAX_NAME_KEY_COPY_COUNT, SealedNameKey, SealedNames};
 use coravel_protocol::versions::BucketChange;
-use coravel_types::{HospitalId, NameKeyId};
+use coravel_types::{CommitIndex, FeatureLevel, HospitalId, NameKeyId};
 
 impl ApplyTransaction {
     pub(super) fn create_sealed_bucket(
@@ -111,6 +111,51 @@ impl ApplyTransaction {
             names.change_count += 1;
         }
         self.tables.insert(BUCKETS, bucket_key, &record)
+    }
+
+    /// The entries in `MARKER_QUEUE` contain no object key, and stay until `InternalCommand::Trim`.
+    pub(super) fn trim_feeds(
+        &mut self,
+        bucket_numbers: &[u64],
+        through_index: CommitIndex,
+    ) -> RequestResult<()> {
+        self.require_feature_level(FeatureLevel::GUARDED_ERASURE)?;
+        let mut remaining_count = self.state.header.limits.cleanup_batch_size;
+        for &number in bucket_numbers {
+            let bucket = BucketNumber(number);
+            for key in self
+                .tables
+                .list_feed_entries(bucket, through_index, remaining_count)?
+            {
+                self.tables.remove(FEED, &key)?;
+                remaining_count -= 1;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Tables {
+    /// Returns the row keys of the first changes in a feed that were recorded by `through_index`.
+    pub(crate) fn list_feed_entries(
+        &self,
+        bucket: BucketNumber,
+        through_index: CommitIndex,
+        max_count: usize,
+    ) -> StateResult<Vec<Key>> {
+        let start = Key::for_feed(bucket);
+        let mut keys = Vec::new();
+        for row in self
+            .scan_range(FEED, &start, &start.to_prefix_end())?
+            .take(max_count)
+        {
+            let (key, record) = row?;
+            if record.recorded_at > through_index {
+                break;
+            }
+            keys.push(key);
+        }
+        Ok(keys)
     }
 }
 

@@ -7,14 +7,14 @@ use crate::keys::Key;
 use crate::lineage::Lineage;
 use crate::maintenance::{MaintenanceEnds, MaintenanceTurns};
 use crate::map_store::has_stored_version;
-use crate::records::OpenLease;
+use crate::records::{BucketNumber, OpenLease};
 use crate::rollbacks::UnclosedLease;
 use crate::tables::*;
 use crate::view::View;
 use coravel_protocol::events::Loss;
 use coravel_protocol::process::ProcessRecord;
 use coravel_protocol::usage::HospitalUsage;
-use coravel_types::{ClusterMap, GatewayId, HospitalId, Identity, NodeId, SegmentId};
+use coravel_types::{ClusterMap, CommitIndex, GatewayId, HospitalId, Identity, NodeId, SegmentId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A queue of rows in the order of the catalog's time, which a cleanup command consumes.
@@ -76,6 +76,33 @@ impl View {
             row_count = row_count.max(entries.len());
         }
         Ok(row_count)
+    }
+
+    /// Returns the bucket number of each of the first changes that `InternalCommand::TrimFeeds` can
+    /// remove. The feeds of deleted buckets are included.
+    pub fn list_trimmable_changes(
+        &self,
+        through_index: CommitIndex,
+        max_count: usize,
+    ) -> StateResult<Vec<u64>> {
+        let mut start = Key::for_all_feeds();
+        let end = start.to_prefix_end();
+        let mut bucket_numbers = Vec::new();
+        while bucket_numbers.len() < max_count
+            && let Some(row) = self.tables.scan_range(FEED, &start, &end)?.next()
+        {
+            let bucket = FEED.decode_key(&row?.0, |key| {
+                key.read_integer::<u8>()?;
+                key.read_integer().map(BucketNumber)
+            })?;
+            let remaining_count = max_count - bucket_numbers.len();
+            let keys = self
+                .tables
+                .list_feed_entries(bucket, through_index, remaining_count)?;
+            bucket_numbers.extend(keys.iter().map(|_| bucket.0));
+            start = Key::for_feed(bucket).to_prefix_end();
+        }
+        Ok(bucket_numbers)
     }
 
     pub fn find_last_unlisted_time(&self) -> StateResult<Option<u64>> {

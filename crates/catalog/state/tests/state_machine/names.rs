@@ -3,13 +3,15 @@
 use crate::fixture::*;
 use crate::harness::*;
 use crate::version_harness::*;
-use coravel_catalog_state::InternalCommand;
+use coravel_catalog_controller::{Monitor, MonitorConfig};
+use coravel_catalog_state::{InternalCommand, Limits};
 use coravel_protocol::command::*;
 use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::names::*;
 use coravel_protocol::query::*;
 use coravel_protocol::versions::BucketChange;
 use coravel_types::{FeatureLevel, NameKeyId};
+use std::time::{Duration, Instant};
 
 pub const ID: NameKeyId = NameKeyId([1; 16]);
 const OTHER_ID: NameKeyId = NameKeyId([2; 16]);
@@ -21,7 +23,11 @@ fn build_name_key(id: NameKeyId, copies: &[u8]) -> SealedNameKey {
 
 impl VersionHarness {
     fn with_sealed_bucket() -> Self {
-        let mut catalog = Self::with_level(FeatureLevel::LIFECYCLE_AND_ERASURE);
+        Self::create_sealed_catalog(FeatureLevel::LIFECYCLE_AND_ERASURE)
+    }
+
+    fn create_sealed_catalog(level: FeatureLevel) -> Self {
+        let mut catalog = Self::with_level(level);
         catalog.recreate_sealed_bucket().unwrap();
         catalog.name_key_id = Some(ID);
         catalog
@@ -146,6 +152,104 @@ fn trimmed_feed_refuses_older_cursors_and_keeps_no_deleted_key() {
     // The object's removal row keeps the key for the grace period.
     catalog.run_cleanup(4 * DAY_MS);
     assert!(!has_deleted_key(&catalog));
+}
+
+/// Returns a function that applies the commands of one poll at `elapsed_s`, and counts them.
+fn create_feed_poller(
+    catalog: &VersionHarness,
+) -> impl FnMut(&VersionHarness, bool, u64) -> usize + use<> {
+    let (machine, start) = (&catalog.harness.machine, Instant::now());
+    let mut monitor = Monitor::new(MonitorConfig::default(), machine, start).unwrap();
+    move |catalog, is_full, elapsed_s| {
+        let (harness, now) = (&catalog.harness, start + Duration::from_secs(elapsed_s));
+        let commands = monitor.poll_feed_commands(&harness.machine, is_full, now);
+        let commands = commands.unwrap();
+        for command in &commands {
+            harness.apply_internal(command.clone()).unwrap();
+        }
+        commands.len()
+    }
+}
+
+#[test]
+fn full_catalog_trims_the_feed_and_refuses_only_older_cursors() {
+    let mut catalog = VersionHarness::create_sealed_catalog(FeatureLevel::GUARDED_ERASURE);
+    let mut poll_feeds = create_feed_poller(&catalog);
+    let first_cursor = catalog.start_scan().cursor;
+    for index in 0..20 {
+        let key = format!("{index:0500}");
+        catalog.put_version(&key);
+        let deletion = build_delete(&key, Precondition::None);
+        catalog.apply_operation(deletion).unwrap();
+    }
+    for (is_full, elapsed_s) in [(true, 0), (true, 4), (false, 5), (true, 60), (true, 64)] {
+        let command_count = poll_feeds(&catalog, is_full, elapsed_s);
+        assert_eq!(command_count, 0, "elapsed_s={elapsed_s}");
+    }
+    assert_eq!(catalog.read_changes(first_cursor).unwrap().len(), 20);
+    let recent_cursor = catalog.start_scan().cursor;
+    catalog.put_version("recent");
+
+    assert_eq!(poll_feeds(&catalog, true, 65), 1);
+    let freed_bytes = catalog.harness.machine.get_freed_bytes();
+    assert!(freed_bytes > 40 * 500, "freed_bytes={freed_bytes}");
+    assert_eq!(
+        catalog.read_changes(first_cursor),
+        Err(Refusal::CursorExpired)
+    );
+    assert_eq!(poll_feeds(&catalog, true, 69), 0);
+    let expected = vec![("recent".into(), vec![KeyKind::Object])];
+    assert_eq!(catalog.read_changes(recent_cursor), Ok(expected));
+
+    assert_eq!(poll_feeds(&catalog, true, 70), 1);
+    assert_eq!(
+        catalog.read_changes(recent_cursor),
+        Err(Refusal::CursorExpired)
+    );
+    let scan = catalog.start_scan();
+    assert_eq!(scan.keys, ["recent"]);
+    // The queue entries of the trimmed changes must not remove a later one.
+    catalog.harness.rotate_lease();
+    catalog.put_version("later");
+    catalog.harness.trim_tables();
+    assert_eq!(catalog.read_changes(scan.cursor).unwrap().len(), 1);
+}
+
+#[test]
+fn feeds_are_trimmed_in_batches_also_after_the_shortage_and_the_bucket() {
+    let mut catalog = VersionHarness::create_sealed_catalog(FeatureLevel::GUARDED_ERASURE);
+    let mut poll_feeds = create_feed_poller(&catalog);
+    for _ in 0..5 {
+        catalog.put_version("a");
+        let deletion = build_delete("a", Precondition::None);
+        catalog.apply_operation(deletion).unwrap();
+        catalog.recreate_sealed_bucket().unwrap();
+    }
+    for _ in 0..20 {
+        catalog.put_version("a");
+    }
+    let command = InternalCommand::SetLimits(Limits {
+        cleanup_batch_size: 3,
+        ..Limits::CURRENT
+    });
+    catalog.harness.apply_internal(command).unwrap();
+    let command_counts = [(true, 0), (true, 5), (false, 6), (false, 7)]
+        .map(|(is_full, elapsed_s)| poll_feeds(&catalog, is_full, elapsed_s));
+    assert_eq!(command_counts, [0, 8, 2, 0]);
+}
+
+#[test]
+fn early_trimming_of_feeds_needs_feature_level_10() {
+    let mut catalog = VersionHarness::with_sealed_bucket();
+    let mut poll_feeds = create_feed_poller(&catalog);
+    catalog.put_version("a");
+    let command_counts = [0, 60].map(|elapsed_s| poll_feeds(&catalog, true, elapsed_s));
+    assert_eq!(command_counts, [0, 0]);
+    let command = InternalCommand::TrimFeeds {
+        bucket_numbers: Vec::new(),
+        through_index: catalog.harness.machine.get_position().index,
+    };
+    assert_invalid(catalog.harness.apply_internal(command), "level 10");
 }
 
 #[test]
