@@ -9,8 +9,6 @@ use coravel_segment::{Keyring, open_document, seal_document};
 use coravel_types::{CommitIndex, FeatureLevel};
 
 const SETTING_LABEL: &str = "setting";
-/// Every setting that a bucket can have below feature level 9, where the catalog cannot list them.
-const LEVEL_8_BUCKET_SETTINGS: [&str; 3] = ["cors", "public-access-block", "tags"];
 
 #[derive(Clone, PartialEq, Eq)]
 pub struct SettingDocument {
@@ -73,28 +71,11 @@ impl Client {
         }
         // The ticket makes a change that arrives after this request wait for the deletion.
         let deletion = async {
-            let (entry, ()) = tokio::join!(self.get_bucket(bucket), self.sample_position());
-            let entry = entry?;
+            let entry = self.get_bucket(bucket).await?;
             if requires_plain_names && entry.sealed_names.is_some() {
                 return Err(ClientError::Refused(Refusal::BucketConfigured));
             }
-            if level >= FeatureLevel::LIFECYCLE_AND_ERASURE {
-                return self.change_bucket(bucket, build_change(None)).await;
-            }
-            let mut is_configured = entry.versioning.is_some_and(|state| state.is_enabled);
-            for name in LEVEL_8_BUCKET_SETTINGS {
-                let setting = SettingName {
-                    bucket: Some(bucket.into()),
-                    name: name.into(),
-                };
-                is_configured |= !ignored_settings.contains(&name)
-                    && self.try_open_setting(&setting).await?.is_some();
-            }
-            if is_configured {
-                return Err(ClientError::Refused(Refusal::BucketConfigured));
-            }
-            let bucket = bucket.into();
-            self.run_operation(Operation::DeleteBucket { bucket }).await
+            self.change_bucket(bucket, build_change(None)).await
         };
         self.run_bucket_deletion(bucket, deletion).await
     }

@@ -7,7 +7,6 @@ use crate::audit::{
 use crate::cache::StripeCache;
 use crate::health::NodeMonitor;
 use crate::lease::LeaseManager;
-use crate::level6::EstimatorState;
 use crate::lookup_limiter::LookupLimiter;
 use crate::metrics::ClientMetrics;
 use crate::objects::{ManifestCache, create_manifest_cache};
@@ -43,7 +42,6 @@ pub(crate) struct ClientState {
     pub hospital: HospitalId,
     pub monitor: NodeMonitor,
     pub leases: Arc<LeaseManager>,
-    pub level6: EstimatorState,
     pub manifests: ManifestCache,
     pub settings: SettingCache,
     pub cache: OnceLock<Arc<StripeCache>>,
@@ -103,7 +101,6 @@ impl Client {
             hospital,
             monitor: NodeMonitor::new(view.clone(), config.silence_timeout, shutdown.clone()),
             leases: Arc::new(LeaseManager::new(view, hospital)),
-            level6: EstimatorState::default(),
             lookup_limiter: LookupLimiter::default(),
             manifests: create_manifest_cache(config.manifest_cache_bytes),
             settings: SettingCache::default(),

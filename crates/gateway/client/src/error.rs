@@ -74,10 +74,6 @@ pub enum ClientError {
     RequesterDisconnected,
     #[error("the request was delayed, and another write may have followed it")]
     OrderUnknown,
-    #[error(
-        "the gateway's clock is over {max_lag_ms} ms behind the client's and most catalog replicas'"
-    )]
-    SlowClock { max_lag_ms: u64 },
     #[error("the outcome of the commit is unknown: {reason}")]
     OutcomeUnknown { reason: String },
     #[error("cannot authenticate stored data: {0}")]
@@ -103,7 +99,6 @@ impl ClientError {
             | Self::NameIndexUnavailable(_)
             | Self::RequesterDisconnected
             | Self::OrderUnknown
-            | Self::SlowClock { .. }
             | Self::AlreadyFailed => ErrorKind::Unavailable,
             Self::OutcomeUnknown { .. } => ErrorKind::OutcomeUnknown,
             Self::Unauthentic(_) => ErrorKind::Internal,

@@ -2,7 +2,6 @@
 
 use crate::{ClientError, Result};
 use coravel_protocol::command::{Command, MAX_ABANDONED_SEGMENT_COUNT, Refusal, RequestId};
-use coravel_protocol::erasure::ERASURE_LEVEL;
 use coravel_protocol::query::{GetPosition, GetRemovalCoverage};
 use coravel_rpc::{CatalogError, ClusterView, Urgency};
 use coravel_types::{CatalogIncarnation, CommitIndex, GroupId, HospitalId, LeaseId, SegmentId};
@@ -249,9 +248,6 @@ impl LeaseManager {
         leases: &[Arc<Lease>],
         known_index: &mut Option<CommitIndex>,
     ) -> bool {
-        if self.view.get_map().membership.feature_level < ERASURE_LEVEL {
-            return false;
-        }
         let query = self.view.get_catalog().run_query(GetRemovalCoverage {});
         let Ok(Ok(coverage)) = timeout(RETRY_DELAY, query).await else {
             return false;

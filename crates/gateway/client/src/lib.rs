@@ -18,7 +18,6 @@ mod health;
 mod inline_task;
 mod inspection;
 mod lease;
-mod level6;
 mod lifecycle;
 mod lookup_limiter;
 mod metrics;

@@ -4,23 +4,11 @@ use crate::{Client, Result};
 use coravel_protocol::lifecycle::{Expiry, LifecycleEntry};
 use coravel_protocol::query::ListLifecycles;
 use coravel_protocol::versions::{DeletionOutcome, VersionOperation};
-use coravel_types::{CommitIndex, FeatureLevel};
-
-const REQUIRED_LEVEL: FeatureLevel = FeatureLevel::LIFECYCLE_AND_ERASURE;
+use coravel_types::CommitIndex;
 
 impl Client {
-    /// Fails until the cluster has the feature level of lifecycle rules.
-    pub async fn require_lifecycle(&self) -> Result<()> {
-        self.require_feature_level("lifecycle rules", REQUIRED_LEVEL)
-            .await
-    }
-
-    /// Returns the buckets that have rules, and the catalog's date if its feature level has rules.
+    /// Returns the buckets that have rules, and the catalog's date.
     pub async fn list_lifecycles(&self) -> Result<(Vec<LifecycleEntry>, Option<u64>)> {
-        let view = self.0.monitor.get_view();
-        if view.get_map().membership.feature_level < REQUIRED_LEVEL {
-            return Ok((Vec::new(), None));
-        }
         let query = self.0.translator.run_query(ListLifecycles {}, true);
         let (entries, date_unix_ms, _) = query.await?;
         Ok((entries, date_unix_ms))

@@ -2,19 +2,18 @@
 
 use crate::lease::Lease;
 use crate::tickets::{TicketRequest, convert_commit_error};
-use crate::{Client, ClientError, Result};
+use crate::{Client, Result};
 use coravel_protocol::command::{Operation, Refusal};
 use coravel_protocol::query::GetPosition;
 use coravel_protocol::ticket::TicketScope;
 use coravel_protocol::versions::VersionOutcome;
 use coravel_rpc::CatalogError;
-use coravel_runtime::read_wall_clock_ms;
 use coravel_types::{ClusterMap, MapVersion};
 use std::sync::Arc;
 
 /// Each attempt includes the catalog client's own failover and retries.
 const MAX_ATTEMPT_COUNT: u32 = 2;
-/// Each replacement follows an election, or the finalization of an upgrade.
+/// Each replacement follows an election.
 pub(crate) const MAX_TICKET_REPLACEMENT_COUNT: u32 = 4;
 
 impl Client {
@@ -38,13 +37,6 @@ impl Client {
         scope: TicketScope,
         build_operation: impl Fn(u64) -> Operation,
     ) -> Result<VersionOutcome> {
-        if !self.uses_tickets() {
-            let operation = build_operation(read_wall_clock_ms());
-            match Box::pin(self.run_estimated_mutation(operation)).await {
-                Err(ClientError::Refused(Refusal::StaleTicket)) => {}
-                result => return result.map(|()| VersionOutcome::default()),
-            }
-        }
         let needs_operator_quorum =
             !matches!(scope, TicketScope::Bucket(_) | TicketScope::Setting(_));
         let request = TicketRequest::start(self, scope);
@@ -128,7 +120,7 @@ fn interpret_retry<T>(result: Result<T, CatalogError>) -> Result<T, CatalogError
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ErrorKind;
+    use crate::{ClientError, ErrorKind};
 
     #[test]
     fn retry_is_a_refusal_only_if_the_catalog_recorded_one() {

@@ -11,14 +11,11 @@ use coravel_protocol::command::Operation;
 use coravel_protocol::erasure::RemovalPage;
 use coravel_protocol::query::{ListPage, TypedQuery};
 use coravel_segment::{NameKey, SealError};
-use coravel_types::FeatureLevel;
 use std::path::PathBuf;
 
 impl Client {
     /// Creates a bucket whose object keys the catalog cannot read. `is_locked` adds Object Lock.
     pub async fn create_sealed_bucket(&self, bucket: &str, is_locked: bool) -> Result<()> {
-        self.require_feature_level("sealed names", FeatureLevel::LIFECYCLE_AND_ERASURE)
-            .await?;
         let translator = &self.0.translator;
         let name_key = NameKey::generate();
         self.run_operation(Operation::CreateSealedBucket {
@@ -106,8 +103,7 @@ impl Client {
         query: Q,
         find_latest_date: impl FnOnce(&Q::Response) -> Option<u64>,
     ) -> Result<Q::Response> {
-        let is_dated = self.uses_tickets();
-        let (response, date_unix_ms, _) = self.0.translator.run_query(query, is_dated).await?;
+        let (response, date_unix_ms, _) = self.0.translator.run_query(query, true).await?;
         record_response_date(date_unix_ms, find_latest_date(&response));
         Ok(response)
     }
@@ -118,22 +114,18 @@ impl Client {
         query: impl TypedQuery<Response = ListPage<T>>,
         get_date: impl Fn(&T) -> u64,
     ) -> Result<ListPage<T>> {
-        let is_dated = self.uses_tickets();
-        if is_dated {
-            // The response starts before the page if that waits for the index of a sealed bucket.
-            record_date(self.0.translator.get_past_date().await?);
-        }
+        // The response starts before the page if that waits for the index of a sealed bucket.
+        record_date(self.0.translator.get_past_date().await?);
         let (page, date_unix_ms) = self
             .0
             .lister
-            .list_page(query, is_dated, set_waiting_for_index)
+            .list_page(query, true, set_waiting_for_index)
             .await?;
         record_response_date(date_unix_ms, page.entries.iter().map(get_date).max());
         Ok(page)
     }
 }
 
-/// `catalog_unix_ms` is `None` below feature level 7.
 fn record_response_date(catalog_unix_ms: Option<u64>, latest_unix_ms: Option<u64>) {
     if let Some(date_unix_ms) = catalog_unix_ms {
         record_date(date_unix_ms.max(latest_unix_ms.unwrap_or(0)));

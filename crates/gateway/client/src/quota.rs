@@ -2,7 +2,6 @@
 
 use crate::{Client, Result};
 use coravel_protocol::query::GetUsage;
-use coravel_types::FeatureLevel;
 
 /// For a smaller body, the query costs more than the refusals at the commit would.
 const MIN_QUOTA_CHECK_SIZE: u64 = 4 << 20;
@@ -11,10 +10,6 @@ impl Client {
     /// Refuses a large body of `size` bytes whose commit the catalog would refuse now.
     pub async fn check_quota(&self, size: u64) -> Result<()> {
         if size < MIN_QUOTA_CHECK_SIZE {
-            return Ok(());
-        }
-        let level = self.0.monitor.get_view().get_map().membership.feature_level;
-        if level < FeatureLevel::VERSIONS_AND_NODE_MAPS {
             return Ok(());
         }
         Ok(Box::pin(self.run_query(GetUsage {}))

@@ -115,7 +115,6 @@ impl KeyHistory {
 
 impl<'a> Restore<'a> {
     pub async fn start(client: &'a Client, request: &'a RestoreRequest) -> Result<Self> {
-        client.require_versions().await?;
         let bucket = request.bucket.clone();
         let query = client.0.translator.run_query(GetBucket { bucket }, true);
         let (entry, catalog_unix_ms, _) = query.await?;
@@ -143,9 +142,7 @@ impl<'a> Restore<'a> {
             stage: Stage::Versions { cursor: None },
             unfinished: None,
         };
-        if level >= FeatureLevel::LIFECYCLE_AND_ERASURE {
-            restore.load_periods().await?;
-        }
+        restore.load_periods().await?;
         Ok(restore)
     }
 

@@ -14,7 +14,7 @@ use coravel_admission::Overloaded;
 use coravel_names::{KeyForm, Translator};
 use coravel_protocol::command::{Mutation, MutationOrder, MutationSignature, Operation, Refusal};
 use coravel_protocol::ticket::{
-    FENCE_TOLERANCE, TicketGrant, TicketOrder, TicketScope, TicketTime, uses_tickets,
+    FENCE_TOLERANCE, TicketGrant, TicketOrder, TicketScope, TicketTime,
 };
 use coravel_rpc::{CatalogError, Commit, HeldTicket};
 use coravel_runtime::read_wall_clock_ms;
@@ -31,7 +31,7 @@ use tokio::time::{Instant, sleep, timeout};
 const FENCE_SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 tokio::task_local! {
-    static RESERVED_REQUEST: Option<Arc<TicketRequest>>;
+    static RESERVED_REQUEST: Arc<TicketRequest>;
 }
 
 /// The ticket of one request. It is renewed until this is dropped, which releases it.
@@ -66,11 +66,6 @@ pub(crate) struct RequestTicket {
 }
 
 impl Client {
-    pub(crate) fn uses_tickets(&self) -> bool {
-        let map = self.0.monitor.get_view().get_map();
-        uses_tickets(map.membership.feature_level)
-    }
-
     /// Runs `future`, whose one mutation of `scope` is ordered as of this call. Later mutations of
     /// the scope wait for it, so that a lookup which a refusal proves outdated is right when it is
     /// repeated. Call it after the request's last byte.
@@ -79,10 +74,7 @@ impl Client {
         scope: TicketScope,
         future: F,
     ) -> impl Future<Output = F::Output> + use<F> {
-        let request = self
-            .uses_tickets()
-            .then(|| TicketRequest::new(self, scope, true));
-        RESERVED_REQUEST.scope(request, future)
+        RESERVED_REQUEST.scope(TicketRequest::new(self, scope, true), future)
     }
 }
 
@@ -151,7 +143,7 @@ impl TicketRequest {
     /// Must be called on the requester's task, after the last byte of the request has been read.
     pub fn start(client: &Client, scope: TicketScope) -> Arc<Self> {
         match RESERVED_REQUEST.try_get() {
-            Ok(Some(request)) if request.scope.includes_scope(&scope) => request,
+            Ok(request) if request.scope.includes_scope(&scope) => request,
             _ => Self::new(client, scope, false),
         }
     }

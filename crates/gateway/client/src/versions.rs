@@ -12,8 +12,6 @@ use coravel_protocol::versions::{
 };
 use coravel_types::{ClusterMap, CommitIndex, FeatureLevel, VersionId};
 
-const REQUIRED_LEVEL: FeatureLevel = FeatureLevel::VERSIONS_AND_NODE_MAPS;
-
 /// A version or a delete marker. The latter has no attributes, and counts as authentic.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ListedVersion {
@@ -51,12 +49,6 @@ impl ListedVersion {
 }
 
 impl Client {
-    /// Fails until the cluster has the feature level of versions.
-    pub async fn require_versions(&self) -> Result<()> {
-        self.require_feature_level("versions and Object Lock", REQUIRED_LEVEL)
-            .await
-    }
-
     pub(crate) async fn require_feature_level(
         &self,
         feature: &'static str,
@@ -77,7 +69,6 @@ impl Client {
     }
 
     async fn run_version_operation(&self, operation: VersionOperation) -> Result<VersionOutcome> {
-        self.require_versions().await?;
         let scope = operation.build_scope();
         self.run_mutation(scope, |_| Operation::Versions(operation.clone()))
             .await
@@ -134,12 +125,8 @@ impl Client {
             .iter()
             .all(|entry| entry.precondition == precondition);
         let is_plain = has_one_precondition
-            && match deletions.iter().filter_map(|entry| entry.version).max() {
-                None => precondition == Precondition::None || !self.has_versions().await?,
-                // Without versions, the null version is the current object.
-                Some(VersionName::Null) => !self.has_versions().await?,
-                Some(VersionName::Unique { .. }) => false,
-            };
+            && precondition == Precondition::None
+            && deletions.iter().all(|entry| entry.version.is_none());
         if !is_plain {
             let bucket = bucket.into();
             let expected_count = deletions.len();
@@ -191,13 +178,6 @@ impl Client {
         self.open_tags(&name, version.object.info.version, sealed)
     }
 
-    async fn has_versions(&self) -> Result<bool> {
-        match self.require_versions().await {
-            Err(ClientError::FeatureUnavailable { .. }) => Ok(false),
-            result => result.map(|()| true),
-        }
-    }
-
     /// Like `list_objects`. `after_version` is a version of the key `range.start_after`.
     pub async fn list_versions(
         &self,
@@ -205,7 +185,6 @@ impl Client {
         range: ListRange,
         after_version: Option<VersionName>,
     ) -> Result<ListPage<ListedVersion>> {
-        self.require_versions().await?;
         let query = ListVersions {
             bucket: bucket.into(),
             range,

@@ -126,7 +126,6 @@ pub async fn run_gateway(
         ready_client.wait_until_ready_with(report_cause).await;
         tokio::select! {
             () = access_keys.clone().run_refresh_loop() => {}
-            () = ready_client.clone().track_positions() => {}
             () = ready_client.maintain_sealed_buckets() => {}
             () = access_keys.maintain_document() => {}
             () = access_keys.track_keyring(&readiness) => {}

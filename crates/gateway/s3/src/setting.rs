@@ -86,7 +86,7 @@ async fn retry_replacement<T: Serialize + DeserializeOwned>(
             let max_delay = RETRY_DELAY_STEP * (attempt_count - IMMEDIATE_ATTEMPT_COUNT);
             tokio::time::sleep(max_delay.mul_f32(rand::random())).await;
         }
-        let (stored, ()) = tokio::join!(client.try_open_setting(name), client.sample_position());
+        let stored = client.try_open_setting(name).await;
         let (revision, content) = stored?.unzip();
         let current = content.map(|content| decode_setting(name, &content?));
         let encoded = update(current.transpose())?.map(|content| {

@@ -3,7 +3,7 @@
 use super::ErasureReceipt;
 use crate::{Client, ClientError, ListedVersion, Result};
 use coravel_protocol::command::Refusal;
-use coravel_protocol::erasure::{ERASURE_LEVEL, RemovalCoverage};
+use coravel_protocol::erasure::RemovalCoverage;
 use coravel_protocol::query::{GetRemovalCoverage, ListRange, ListRemovals};
 use coravel_protocol::versions::{RetentionMode, VersionName};
 use coravel_runtime::read_wall_clock_ms;
@@ -125,11 +125,9 @@ impl KeyFilter {
 }
 
 impl Client {
-    /// Fails below the feature level of erasure. It lists uploads, versions and removals in the order
+    /// Lists uploads, versions and removals in the order
     /// in which data passes through them, so it misses nothing that existed at its start.
     pub async fn list_inventory(&self, selection: &ErasureSelection) -> Result<Inventory> {
-        self.require_feature_level("erasures", ERASURE_LEVEL)
-            .await?;
         let coverage = self.run_query(GetRemovalCoverage {}).await?;
         let bucket = &selection.bucket;
         let entry = match self.get_bucket(bucket).await {

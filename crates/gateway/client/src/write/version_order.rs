@@ -1,7 +1,6 @@
 //! The order and the date of a version of an object or of a part.
 
 use crate::lease::Lease;
-use crate::level6::{EstimatedOrdering, TransferEstimator};
 use crate::mutation::MAX_TICKET_REPLACEMENT_COUNT;
 use crate::tickets::{TicketRequest, convert_commit_error};
 use crate::{Client, Result};
@@ -15,17 +14,11 @@ use std::sync::Arc;
 /// Every method must be called on the requester's task.
 pub(super) struct VersionOrder {
     client: Client,
-    stage: Stage,
+    /// `None` until the last byte has arrived.
+    request: Option<Arc<TicketRequest>>,
     /// The map under which the first segment was placed.
     first_map_version: MapVersion,
     replacement_count: u32,
-}
-
-enum Stage {
-    /// The last byte has not arrived.
-    Transfer(Option<TransferEstimator>),
-    Ticket(Arc<TicketRequest>),
-    Estimated(Box<EstimatedOrdering>),
 }
 
 fn build_scope(record: &RecoveryRecord) -> TicketScope {
@@ -48,10 +41,9 @@ fn build_scope(record: &RecoveryRecord) -> TicketScope {
 
 impl VersionOrder {
     pub fn new(client: &Client) -> Self {
-        let estimator = (!client.uses_tickets()).then(|| TransferEstimator::start(client));
         Self {
             client: client.clone(),
-            stage: Stage::Transfer(estimator),
+            request: None,
             first_map_version: MapVersion::default(),
             replacement_count: 0,
         }
@@ -64,34 +56,27 @@ impl VersionOrder {
 
     /// Call after the last byte of the request has arrived.
     pub fn request_ticket(&mut self, record: &RecoveryRecord) {
-        if let Stage::Transfer(estimator) = &self.stage
-            && (estimator.is_none() || self.client.uses_tickets())
-        {
-            self.stage = Stage::Ticket(TicketRequest::start(&self.client, build_scope(record)));
-        }
+        self.request
+            .get_or_insert_with(|| TicketRequest::start(&self.client, build_scope(record)));
+    }
+
+    fn get_request(&self) -> &TicketRequest {
+        (self.request.as_ref()).expect("complete_record has requested the ticket")
     }
 
     /// Sets the order and the date in `record`, which is that of the last segment.
     pub async fn complete_record(&mut self, record: &mut RecoveryRecord) -> Result<()> {
         self.request_ticket(record);
-        if let Stage::Transfer(estimator) = &mut self.stage
-            && let Some(estimator) = estimator.take()
-        {
-            let ordering = Box::pin(estimator.finish(&self.client, record)).await?;
-            self.stage = Stage::Estimated(Box::new(ordering));
+        let ticket = self.get_request().wait_for_ticket().await?;
+        let grant = ticket.get_grant();
+        if grant.position.incarnation != self.first_map_version.incarnation {
+            return Err(Refusal::WrongIncarnation.into());
         }
-        if let Stage::Ticket(request) = &self.stage {
-            let ticket = request.wait_for_ticket().await?;
-            let grant = ticket.get_grant();
-            if grant.position.incarnation != self.first_map_version.incarnation {
-                return Err(Refusal::WrongIncarnation.into());
-            }
-            record.modified_unix_ms = grant.date_unix_ms;
-            record.start_incarnation = grant.position.incarnation;
-            // The fences of a key's commits ascend like their tickets. Unlike its ticket, the fence
-            // of a delayed write also precedes the write that it must not undo.
-            record.start_index = CommitIndex(ticket.get_fence().0);
-        }
+        record.modified_unix_ms = grant.date_unix_ms;
+        record.start_incarnation = grant.position.incarnation;
+        // The fences of a key's commits ascend like their tickets. Unlike its ticket, the fence
+        // of a delayed write also precedes the write that it must not undo.
+        record.start_index = CommitIndex(ticket.get_fence().0);
         Ok(())
     }
 
@@ -101,17 +86,7 @@ impl VersionOrder {
         lease: &Lease,
         build_operation: impl Fn(u64) -> Operation,
     ) -> Result<Result<Commit, CatalogError>> {
-        let mut ticket = match &self.stage {
-            Stage::Transfer(_) => unreachable!("complete_record precedes the commit"),
-            Stage::Ticket(request) => request.wait_for_ticket().await?,
-            Stage::Estimated(ordering) => {
-                let result = Box::pin(ordering.commit_version(lease, build_operation)).await?;
-                return Ok(result.map(|date_unix_ms| Commit {
-                    date_unix_ms,
-                    ..Commit::default()
-                }));
-            }
-        };
+        let mut ticket = self.get_request().wait_for_ticket().await?;
         // In these cases the catalog may ask for the segments to be stored again.
         if self.client.get_map_version() != self.first_map_version || !lease.is_valid() {
             ticket.keep_on_refusal();
@@ -129,18 +104,11 @@ impl VersionOrder {
         refusal: Refusal,
         record: &mut RecoveryRecord,
     ) -> Result<()> {
-        let needs_ticket = refusal == Refusal::StaleTicket
-            && self.replacement_count < MAX_TICKET_REPLACEMENT_COUNT;
-        match &mut self.stage {
-            Stage::Ticket(request) if needs_ticket => request.replace_ticket(),
-            _ if needs_ticket => {
-                self.stage = Stage::Ticket(TicketRequest::start(&self.client, build_scope(record)));
-            }
-            Stage::Estimated(ordering) => {
-                return ordering.recover_from_refusal(refusal, record).await;
-            }
-            _ => return Err(convert_commit_error(refusal.into())),
+        if refusal != Refusal::StaleTicket || self.replacement_count >= MAX_TICKET_REPLACEMENT_COUNT
+        {
+            return Err(convert_commit_error(refusal.into()));
         }
+        self.get_request().replace_ticket();
         self.replacement_count += 1;
         self.complete_record(record).await
     }

@@ -13,7 +13,6 @@ use crate::http::{
 };
 use Target::{AnyPart, ListedPrefix};
 use coravel_client::Client;
-use futures::future::join;
 use hyper::HeaderMap;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::S3Auth;
@@ -480,7 +479,7 @@ impl S3Access for AccessPolicy {
                 .any(|key| key.is_pending)
             {
                 let lookup = ActivatedKeys::read_setting(&self.client);
-                let (setting, ()) = Box::pin(join(lookup, self.client.sample_position())).await;
+                let setting = Box::pin(lookup).await;
                 setting.into_s3()?.activate_pending_keys(&self.client);
             }
             // The key may have been activated before this process started.

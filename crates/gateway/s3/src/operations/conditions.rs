@@ -127,7 +127,7 @@ pub(super) async fn resolve_precondition(
         require_version(
             headers,
             client
-                .lookup_version_for_write(name, None)
+                .lookup_version(name, None)
                 .await
                 .into_s3()?
                 .get_info(),

@@ -51,7 +51,7 @@ async fn open_source<T>(
         create_name(bucket, key),
         parse_version_id(version_id.as_deref())?,
     );
-    let object = match client.lookup_version_for_write(&name, version).await {
+    let object = match client.lookup_version(&name, version).await {
         Err(ClientError::Refused(Refusal::DeleteMarker { .. })) if version.is_some() => {
             return Err(s3_error!(
                 InvalidRequest,

@@ -67,7 +67,7 @@ pub(super) async fn delete_object(
     let deletion = async {
         let mut precondition = Precondition::None;
         if has_if_match {
-            match client.lookup_version_for_write(&name, version).await {
+            match client.lookup_version(&name, version).await {
                 Ok(object) => {
                     conditions.check_object(&object, version)?;
                     precondition = require_version(&request.headers, object.get_info())?;

@@ -74,7 +74,7 @@ impl DeleteConditions {
         if self.is_empty() {
             return Ok(Ok(Some(Precondition::None)));
         }
-        Ok(match client.lookup_version_for_write(name, version).await {
+        Ok(match client.lookup_version(name, version).await {
             Ok(object) => {
                 let precondition = Precondition::Version(object.get_info().version);
                 self.check_object(&object, version)

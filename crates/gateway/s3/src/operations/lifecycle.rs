@@ -65,7 +65,6 @@ pub(super) async fn put_bucket_lifecycle_configuration(
         )?,
         minimum_size_mode: mode.as_str().to_owned(),
     };
-    operations.client.require_lifecycle().await.into_s3()?;
     replace_rules(operations, &input.bucket, Some(document)).await?;
     Ok(S3Response::new(PutBucketLifecycleConfigurationOutput {
         transition_default_minimum_object_size: Some(mode),

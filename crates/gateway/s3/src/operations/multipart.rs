@@ -91,7 +91,7 @@ pub(super) async fn store_part(
     // No part follows the highest part number, so this reads only the upload's record.
     let listing = client.list_parts(name, upload, MAX_PART_COUNT as u16, 1);
     let quota = client.check_quota(content.size);
-    let (listing, quota, ()) = tokio::join!(listing, quota, client.sample_position());
+    let (listing, quota) = tokio::join!(listing, quota);
     let listing = listing.into_s3()?;
     quota.into_s3()?;
     if let Some(checksum) = listing.upload.attributes.checksum {

@@ -172,7 +172,6 @@ async fn find_lock_settings(client: &Client, bucket: &str) -> S3Result<Option<Bu
 }
 
 async fn require_object_lock(client: &Client, bucket: &str) -> S3Result {
-    client.require_versions().await.into_s3()?;
     let settings = find_lock_settings(client, bucket).await?;
     settings
         .map(drop)

@@ -69,7 +69,7 @@ async fn replace_tags(
     let selector = parse_version_id(version_id)?;
     let attempts = async {
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let object = client.lookup_version_for_write(name, selector).await?;
+            let object = client.lookup_version(name, selector).await?;
             let info = object.get_info();
             let result = match selector.and(info.name) {
                 Some(selector) => {

@@ -99,11 +99,7 @@ async fn commit_upload(
     request: &S3Request<CompleteMultipartUploadInput>,
 ) -> S3Result<(ObjectInfo, Tags)> {
     for _ in 0..MAX_ATTEMPT_COUNT {
-        let (listing, ()) = tokio::join!(
-            client.list_all_parts(name, upload),
-            client.sample_position()
-        );
-        let listing = listing.into_s3()?;
+        let listing = client.list_all_parts(name, upload).await.into_s3()?;
         let parts = select_parts(&listing.parts, requested)?;
         let mut attributes = combine_attributes(listing.upload.attributes, &parts)?;
         let lock = take_stored_lock(&mut attributes.metadata.headers)?;
