@@ -171,6 +171,7 @@ async fn simulate_node(node: NodeId, client: CatalogClient, map: Arc<ClusterMap>
     let mut watch = watch.await.unwrap();
     watch
         .send_message(&CatalogRequest::WatchCluster {
+            feature_levels: None,
             known_version: None,
             node_scope: None,
         })

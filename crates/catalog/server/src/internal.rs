@@ -117,11 +117,11 @@ pub enum PeerRequest {
         #[cbor(n(1), with = "tagged::named")]
         last_log_id: LogId,
     },
-    /// Reply: `LeaseTransfer`. Releases before 0.7.0 refuse it.
+    /// Reply: `LeaseTransfer`.
     #[n(140)]
     GetLease,
     /// Leader. `AdminRequest::ReplaceHost` of an administrator that has reached only a follower.
-    /// Reply: `CommandOutcome`. Releases before 0.7.0 refuse it.
+    /// Reply: `CommandOutcome`.
     #[n(141)]
     ReplaceHost {
         #[n(0)]
@@ -131,6 +131,9 @@ pub enum PeerRequest {
         #[n(2)]
         address: String,
     },
+    /// Reply: `Vec<Identity>`, the issuers that use this replica and lack the level.
+    #[n(1520)]
+    ListOutdatedIssuers(#[n(0)] coravel_types::FeatureLevel),
     /// Reply: `HashReply`.
     #[n(11)]
     GetStateHash {

@@ -43,9 +43,12 @@ pub enum CatalogRequest {
         /// The version of the caller's whole map.
         #[n(0)]
         known_version: Option<MapVersion>,
-        /// Ignored below `FeatureLevel::VERSIONS_AND_NODE_MAPS`, and unless the caller is a node.
+        /// Ignored unless the caller is a node.
         #[n(1)]
         node_scope: Option<NodeScope>,
+        /// Those that the caller supports. Release 0.9.0 omits them.
+        #[n(2)]
+        feature_levels: Option<coravel_types::FeatureRange>,
     },
     /// Leader; nodes only. Reply: `()`. The node then sends a `NodeReport` at every change of
     /// completeness and at least once per second. The node is down when the stream ends.

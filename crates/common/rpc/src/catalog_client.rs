@@ -6,7 +6,7 @@ use crate::leader_load::LeaderLoad;
 use crate::replica_router::{Relay, ReplicaRouter, Route};
 use crate::retry_policy::RetryPolicy;
 use coravel_protocol::catalog::{
-    Acknowledgement, CatalogFailure, CatalogReply, CatalogRequest, ClusterUpdate, CommandOutcome,
+    Acknowledgement, CatalogFailure, CatalogReply, CatalogRequest, CommandOutcome,
     IncarnationFence, IncludedPositions, QueryOutcome,
 };
 use coravel_protocol::command::{CatalogPosition, Command, Refusal};
@@ -614,23 +614,8 @@ impl CatalogClient {
         host: CatalogHostId,
         address: &str,
     ) -> Result<(), AttemptError> {
-        if let Ok(addresses) = self.fetch_addresses(host, address).await? {
-            self.router.lock().add_addresses(&addresses);
-            return Ok(());
-        }
-        // A replica of release 0.6.0 provides them only with the whole map.
-        let mut stream = self.open_stream(host, address).await?;
-        let request = CatalogRequest::WatchCluster {
-            known_version: None,
-            node_scope: None,
-        };
-        stream.send_message(&request).await?;
-        stream.receive_message::<CatalogReply<()>>().await??;
-        if let ClusterUpdate::Map(map, _) = stream.receive_message().await? {
-            self.router
-                .lock()
-                .add_addresses(&map.membership.catalog_addresses);
-        }
+        let addresses = self.fetch_addresses(host, address).await??;
+        self.router.lock().add_addresses(&addresses);
         Ok(())
     }
 

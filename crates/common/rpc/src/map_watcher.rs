@@ -131,6 +131,7 @@ impl MapWatcher {
         CatalogRequest::WatchCluster {
             known_version: version.filter(|_| !map.is_node_map()),
             node_scope,
+            feature_levels: Some(FeatureRange::SERVED),
         }
     }
 

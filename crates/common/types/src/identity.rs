@@ -8,6 +8,9 @@ use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
+/// The index under which an operator's or hospital's own key acts. No process has it.
+pub const AUTHORITY_INDEX: u32 = u32::MAX;
+
 /// The subject of a certificate chain that leads to the Trust's root key.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,

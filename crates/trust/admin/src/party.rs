@@ -2,11 +2,9 @@
 
 use crate::{AdminConfig, Administrator, CatalogAddresses, ConfigFile, DeploymentError, Role};
 use coravel_pki::Authority;
+use coravel_types::AUTHORITY_INDEX;
 use serde::Deserialize;
 use std::path::{Path, PathBuf};
-
-/// The index under which an operator's or hospital's own key acts. No process has it.
-pub const AUTHORITY_INDEX: u32 = u32::MAX;
 
 #[derive(Deserialize)]
 struct ProcessFile {

@@ -38,6 +38,11 @@ pub async fn run_command(
     if let Err(refusal) = admit_command(replica, caller, &command).await? {
         return Ok(Err(refusal));
     }
+    if matches!(command, Command::FinalizeUpgrade { .. })
+        && let Err(refusal) = Box::pin(super::issuers::check_issuers(replica)).await
+    {
+        return Ok(Err(refusal));
+    }
     if is_planned_command(&command) {
         return Box::pin(run_planned_command(replica, sender, command)).await;
     }

@@ -194,6 +194,7 @@ pub struct ClusterFeed {
     map: watch::Sender<Arc<PublishedMap>>,
     /// An encoded `ClusterUpdate::Hints`.
     hints: watch::Sender<Bytes>,
+    pub(super) issuer_streams: super::issuers::IssuerStreams,
 }
 
 impl ClusterFeed {
@@ -201,6 +202,7 @@ impl ClusterFeed {
         Ok(Self {
             map: watch::Sender::new(PublishedMap::new(state.get_map(), state)?),
             hints: watch::Sender::new(encode_hints(ClusterHints::default())),
+            issuer_streams: Default::default(),
         })
     }
 
@@ -337,6 +339,8 @@ async fn push_updates(
             _ = maps.changed() => false,
             () = hint_change => true,
             () = sleep(KEEPALIVE_INTERVAL) => true,
+            // A stopped issuer must not delay a finalization.
+            () = stream.wait_until_closed() => return Ok(()),
         };
         if watcher.filter.is_some() {
             // Each lookup of a gateway waits for its map, so gateways go before the many nodes.

@@ -136,6 +136,13 @@ async fn serve_peer_request(
             send_reply(stream, outcome).await
         }
         PeerRequest::GetLease => send_reply(stream, crate::lease::build_transfer(replica)).await,
+        PeerRequest::ListOutdatedIssuers(level) => {
+            send_reply(
+                stream,
+                replica.feed.issuer_streams.list_outdated_issuers(level),
+            )
+            .await
+        }
         PeerRequest::GetWallClock => send_reply(stream, read_wall_clock_ms()).await,
         PeerRequest::GetReadDate => send_reply(stream, dates::find_leader_date(replica)).await,
         PeerRequest::GetStateHash { index } => {

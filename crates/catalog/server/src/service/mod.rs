@@ -10,6 +10,7 @@ mod events;
 mod feed;
 mod health;
 mod internal_server;
+mod issuers;
 mod leadership;
 mod level_gate;
 mod lost_writes;

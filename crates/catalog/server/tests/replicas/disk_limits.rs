@@ -129,6 +129,7 @@ async fn follower_that_cannot_apply_commits_is_not_ready_and_ends_its_watch_stre
     let cluster = Cluster::start().await;
     let follower = (cluster.find_leader().await + 1) % 5;
     let request = CatalogRequest::WatchCluster {
+        feature_levels: None,
         known_version: None,
         node_scope: None,
     };

@@ -83,6 +83,7 @@ async fn unverified_map_is_not_sent() {
     let (cluster, _) = restart_with_wrong_map().await;
     let endpoint = cluster.create_endpoint(GATEWAY);
     let request = CatalogRequest::WatchCluster {
+        feature_levels: None,
         known_version: None,
         node_scope: None,
     };

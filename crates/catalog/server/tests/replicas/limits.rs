@@ -56,6 +56,7 @@ async fn one_operator_cannot_take_every_watch_stream() {
     let cluster = Cluster::start().await;
     let host = cluster.find_leader().await;
     let request = CatalogRequest::WatchCluster {
+        feature_levels: None,
         known_version: None,
         node_scope: None,
     };

@@ -277,6 +277,7 @@ async fn revoked_identity_is_refused_by_every_replica() {
                 .await?;
             stream
                 .send_message(&CatalogRequest::WatchCluster {
+                    feature_levels: None,
                     known_version: None,
                     node_scope: None,
                 })
@@ -301,6 +302,7 @@ async fn watcher_receives_the_map_and_then_deltas() {
                 &endpoint,
                 host,
                 &CatalogRequest::WatchCluster {
+                    feature_levels: None,
                     known_version,
                     node_scope: None,
                 },
