@@ -667,9 +667,12 @@ async fn running_process_of_an_older_release_blocks_the_raise() -> Result<()> {
     let old_gateway = cluster.connect_as_gateway()?;
     // The queries of releases 0.6.0 and 0.8.0.
     for feature_levels in [None, Some(FeatureRange { min, max })] {
+        let send_query = async || drop(old_gateway.run_query(GetProcess { feature_levels }).await);
+        // Its retries reach every replica, so the leader knows the gateway before the command.
+        send_query().await;
         let send_queries = async {
             loop {
-                drop(old_gateway.run_query(GetProcess { feature_levels }).await);
+                send_query().await;
             }
         };
         let error = tokio::select! {
