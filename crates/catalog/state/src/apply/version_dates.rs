@@ -59,7 +59,10 @@ impl KeyChange<'_> {
         let mut summary = request.date_summary(summary, self.last_times);
         let max_unix_ms = request.proposed_unix_ms.saturating_add(MAX_CLOCK_SKEW_MS);
         if let Some(latest_unix_ms) = self.latest_unix_ms.filter(|&unix_ms| unix_ms < max_unix_ms)
-            && let next_unix_ms = latest_unix_ms + VERSION_SPACING_MS
+            // A listing shows a whole second a millisecond later.
+            && let listed_unix_ms =
+                latest_unix_ms + u64::from(latest_unix_ms.is_multiple_of(HTTP_DATE_RESOLUTION_MS))
+            && let next_unix_ms = listed_unix_ms + VERSION_SPACING_MS
             && next_unix_ms > summary.get_date_unix_ms()
         {
             summary.date_offset_ms = Some(next_unix_ms - summary.modified_unix_ms);

@@ -364,6 +364,20 @@ fn versions_of_one_millisecond_get_distinct_dates_within_their_second() {
 }
 
 #[test]
+fn successor_of_a_version_at_a_whole_second_is_spaced_from_its_listed_date() {
+    let mut catalog = VersionHarness::with_level(FeatureLevel::GUARDED_ERASURE);
+    catalog.set_versioning(true).unwrap();
+    let second_unix_ms = catalog.date_unix_ms.next_multiple_of(1000) + 1000;
+    for _ in 0..2 {
+        catalog.date_unix_ms = second_unix_ms - 1;
+        catalog.put_version("a");
+    }
+    let entries = catalog.list_all_versions(10).into_iter();
+    let dates = entries.map(|entry| entry.summary.get_date_unix_ms() - second_unix_ms);
+    assert_eq!(Vec::from_iter(dates), [3, 0]);
+}
+
+#[test]
 fn write_that_was_signed_before_a_deletion_stays_out_of_the_next_bucket() {
     let mut catalog = VersionHarness::with_level(FeatureLevel::GUARDED_ERASURE);
     catalog.signed_unix_s = Some(110);
