@@ -12,3 +12,5 @@ end the start. A purge fails while the directory is unusable, so no receipt is c
 
 **Second find.** A model tester unmounted the failed disk. The gateway then cached below the mount point, and the next mount hid those files from an erasure. It now opens no directory on a
 file system above the one at its start. A failed ext4 still answers `stat`, so it stays open, and can be unmounted only while the gateway is stopped.
+
+**Third find.** A gateway that started without its disk cached below the mount point too. It now empties a replaced directory through its open handle (`replaced_directory_is_emptied`). A mount while it is stopped still hides the files.

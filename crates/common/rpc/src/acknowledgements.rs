@@ -53,6 +53,7 @@ pub struct Acknowledgements {
     /// The `version` that is durable. `None` if there is no record, or its fsync is stalled.
     synced_version: watch::Sender<Option<u64>>,
     has_record: AtomicBool,
+    needs_record: AtomicBool,
 }
 
 /// Returns whether `progress` has reached `version`. After `limit` it marks `progress` as stalled.
@@ -74,6 +75,11 @@ impl Acknowledgements {
     /// Returns whether `open_record` has added the positions of earlier runs.
     pub(crate) fn has_record(&self) -> bool {
         self.has_record.load(Ordering::Acquire)
+    }
+
+    /// Returns whether `open_record` has been called, as only a gateway does.
+    pub(crate) fn needs_record(&self) -> bool {
+        self.needs_record.load(Ordering::Acquire)
     }
 
     pub(crate) fn list_positions(&self) -> Vec<BranchPosition> {
@@ -138,6 +144,7 @@ impl Acknowledgements {
         self: Arc<Self>,
         path: PathBuf,
     ) -> io::Result<impl Future<Output = ()>> {
+        self.needs_record.store(true, Ordering::Release);
         let open = move || -> io::Result<_> {
             let result = UnsyncedRecord::open(&path)?;
             File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?;

@@ -14,6 +14,9 @@ const MAX_BURST_COUNT: u32 = 64;
 const OVERLOAD_DURATION: Duration = Duration::from_secs(2);
 /// A slow ticket counts as such a signal for this long after a fence has refused a write.
 const CONFLICT_DURATION: Duration = Duration::from_secs(5);
+/// A longer route counts as the distance after two of these. An overload does not, because the lowered
+/// limits empty the leader's queue.
+const ROUND_TRIP_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct LeaderLoad {
@@ -21,8 +24,8 @@ pub(crate) struct LeaderLoad {
     last_answer: Option<(CatalogHostId, Instant)>,
     /// When that leader last signalled a standing queue.
     pub overloaded_at: Option<Instant>,
-    /// The shortest round trip of that leader's tickets.
-    min_round_trip: Option<Duration>,
+    /// The start and the shortest round trip of the last two intervals of that leader's tickets, newest first.
+    min_round_trips: [Option<(Instant, Duration)>; 2],
     /// When a fence last refused a write.
     pub conflicted_at: Option<Instant>,
     /// When the budget is full again.
@@ -33,15 +36,21 @@ impl LeaderLoad {
     pub fn record_answer(&mut self, leader: CatalogHostId, now: Instant) {
         let previous = self.last_answer.replace((leader, now));
         if previous.is_some_and(|(host, _)| host != leader) {
-            (self.overloaded_at, self.min_round_trip) = (None, None);
+            (self.overloaded_at, self.min_round_trips) = (None, [None; 2]);
         }
     }
 
     /// A ticket's wait lowers its write's fence. Writes of distinct keys do not depend on that, and
     /// gain from the larger log entries of a longer queue.
     pub fn record_ticket(&mut self, round_trip: Duration, now: Instant) {
-        let min_round_trip = round_trip.min(self.min_round_trip.unwrap_or(round_trip));
-        self.min_round_trip = Some(min_round_trip);
+        match &mut self.min_round_trips {
+            [Some((start, minimum)), _] if now - *start < ROUND_TRIP_INTERVAL => {
+                *minimum = round_trip.min(*minimum)
+            }
+            [newest, previous] => *previous = newest.replace((now, round_trip)),
+        }
+        let minimums = self.min_round_trips.into_iter().flatten();
+        let min_round_trip = minimums.fold(round_trip, |result, (_, minimum)| result.min(minimum));
         let has_conflicts = (self.conflicted_at).is_some_and(|time| now - time < CONFLICT_DURATION);
         if has_conflicts && round_trip - min_round_trip > FENCE_TOLERANCE / 2 {
             self.overloaded_at = Some(now);
@@ -121,6 +130,17 @@ mod tests {
             load.record_ticket(Duration::from_millis(round_trip_ms), now);
             assert_eq!(load.overloaded_at == Some(now), expected, "second={second}");
         }
+    }
+
+    #[test]
+    fn longer_route_stops_counting_as_an_overload() {
+        let (mut load, start) = (LeaderLoad::default(), Instant::now());
+        load.record_ticket(Duration::from_millis(10), start);
+        for now in (1..60).map(|second| start + Duration::from_secs(second)) {
+            load.conflicted_at = Some(now);
+            load.record_ticket(Duration::from_millis(130), now);
+        }
+        assert_eq!(load.overloaded_at, Some(start + Duration::from_secs(9)));
     }
 
     #[test]

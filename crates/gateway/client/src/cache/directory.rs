@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -139,7 +140,15 @@ impl CacheDirectory {
         }
         self.index.lock().clear_segments();
         // An open handle would keep a failed disk from being unmounted.
-        self.handle = None;
+        if let Some(handle) = self.handle.take() {
+            // A new mount may hide the old directory, which no sweep would then reach.
+            let entries = fs::read_dir(format!("/proc/self/fd/{}", handle.as_raw_fd()));
+            for entry in entries.into_iter().flatten().map_while(Result::ok) {
+                if parse_file_name(&entry).is_some() {
+                    drop(fs::remove_file(entry.path()));
+                }
+            }
+        }
         // The next mount would hide files in the parent file system from every sweep.
         if !find_mount_point(&self.path).starts_with(&self.mount_point) {
             let mount_point = self.mount_point.display();
@@ -293,6 +302,17 @@ mod tests {
         fs::write(&other_file, STRIPE.repeat(3)).unwrap();
         let error = directory.write_stripe(build_id(5), 0, &STRIPE).unwrap_err();
         assert_eq!(error.kind(), ErrorKind::StorageFull);
+    }
+
+    #[test]
+    fn replaced_directory_is_emptied() {
+        let parent = tempfile::tempdir().unwrap();
+        let [path, old_path] = ["cache", "old"].map(|name| parent.path().join(name));
+        let mut directory = CacheDirectory::open(path.clone(), 1 << 30).unwrap();
+        directory.write_stripe(build_id(0), 0, &STRIPE).unwrap();
+        fs::rename(&path, &old_path).unwrap();
+        assert_eq!(list_sorted_segments(&mut directory), []);
+        assert_eq!(fs::read_dir(old_path).unwrap().count(), 0);
     }
 
     #[test]
