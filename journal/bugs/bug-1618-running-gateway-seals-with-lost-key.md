@@ -6,4 +6,6 @@
 
 **Fix.** While its sealing key is declared lost and absent from its file, a gateway is not ready and refuses writes. It still serves reads, which is the last chance to rescue that key's objects.
 
+A second model tester showed that an upload in progress was still acknowledged, so the end of each body is checked too.
+
 **Test.** `test_running_gateway_seals_nothing_with_a_key_that_is_declared_lost`.

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from cluster import BINARY, expect_error, is_listening, run_command, start_cluster, wait_until
+from raw_client import RawClient, read_response
 from samples import check_object
 
 CORS_RULES = [{"AllowedMethods": ["GET"], "AllowedOrigins": ["*"]}]
@@ -98,11 +99,18 @@ def test_running_gateway_seals_nothing_with_a_key_that_is_declared_lost(cluster,
     s3, path = cluster.create_client(retries={"total_max_attempts": 1}), get_keyring_path(cluster, 0)
     lost_id = rotate_key(cluster, 0)
     s3.put_object(Bucket=bucket, Key="before", Body=b"before")
-    path.unlink()
-    merge_keyring(cluster, 1, 0)
-    accept_loss(cluster, 0, lost_id)
-    wait_until(lambda: "declared lost" in read_readiness_problem(cluster, 0), "the gateway's problem")
-    with expect_error("InternalError", "ServiceUnavailable"):
+    raw = RawClient(cluster)
+    headers = raw.sign_v4("PUT", f"/{bucket}/before", {"content-length": "5"})
+    with raw.open_connection() as connection:
+        connection.sendall(raw.encode_head("PUT", f"/{bucket}/before", headers | {"expect": "100-continue"}))
+        assert connection.recv(1024).startswith(b"HTTP/1.1 100")
+        path.unlink()
+        merge_keyring(cluster, 1, 0)
+        accept_loss(cluster, 0, lost_id)
+        wait_until(lambda: "declared lost" in read_readiness_problem(cluster, 0), "the gateway's problem")
+        connection.sendall(b"after")
+        assert read_response(connection).status == 503
+    with expect_error("ServiceUnavailable"):
         s3.put_object(Bucket=bucket, Key="after", Body=b"after")
     check_object(s3, bucket, "before", b"before")
 

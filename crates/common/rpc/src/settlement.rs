@@ -61,7 +61,7 @@ impl CatalogClient {
     /// waits for the report of each registered gateway, so it must not lose the registration too.
     pub async fn settle_registration(&self) -> Result<(), CatalogError> {
         // A command-line tool has a gateway's identity, but reports nothing after it has exited.
-        if !self.get_acknowledgements().needs_record() {
+        if !self.get_acknowledgements().has_record() {
             return Ok(());
         }
         let process = self.run_query(GetProcess::FROM_THIS_RELEASE).await?;

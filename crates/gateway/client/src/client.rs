@@ -60,6 +60,8 @@ pub(crate) struct ClientState {
     pub translator: Arc<Translator>,
     pub lister: Lister,
     keyring: Arc<ArcSwap<Keyring>>,
+    /// The sealing key, while it is declared lost and only this process has it.
+    lost_key_id: ArcSwap<Option<coravel_segment::KeyId>>,
     lease_maintenance: TaskTracker,
     shutdown: CancellationToken,
 }
@@ -120,6 +122,7 @@ impl Client {
             lister: Lister::new(translator.clone(), shutdown.clone()),
             translator,
             keyring,
+            lost_key_id: ArcSwap::default(),
             lease_maintenance: TaskTracker::new(),
             shutdown,
             config,
@@ -257,6 +260,15 @@ impl Client {
             }
             keyring
         });
+    }
+
+    pub fn set_lost_key(&self, id: Option<coravel_segment::KeyId>) {
+        self.0.lost_key_id.store(Arc::new(id));
+    }
+
+    /// Fails if nobody could open what this client seals after its exit.
+    pub fn check_sealing_key(&self) -> Result<()> {
+        (self.0.lost_key_id.load()).map_or(Ok(()), |id| Err(ClientError::SealingKeyLost { id }))
     }
 
     /// Activates key `id` in this client's keyring, if that has the key.

@@ -70,6 +70,11 @@ pub enum ClientError {
     Overloaded(#[from] coravel_admission::Overloaded),
     #[error("the transfer has already failed")]
     AlreadyFailed,
+    #[error(
+        "this gateway seals with key {id}, which is declared lost: download the objects that only it \
+         can still read, and restart it"
+    )]
+    SealingKeyLost { id: coravel_segment::KeyId },
     #[error("the requester disconnected before the commit")]
     RequesterDisconnected,
     #[error("the request was delayed, and another write may have followed it")]
@@ -99,6 +104,7 @@ impl ClientError {
             | Self::NameIndexUnavailable(_)
             | Self::RequesterDisconnected
             | Self::OrderUnknown
+            | Self::SealingKeyLost { .. }
             | Self::AlreadyFailed => ErrorKind::Unavailable,
             Self::OutcomeUnknown { .. } => ErrorKind::OutcomeUnknown,
             Self::Unauthentic(_) => ErrorKind::Internal,

@@ -54,11 +54,6 @@ pub enum GatewayError {
     AccessKeysReadable,
     #[error("key {id} was not declared lost: {reason}")]
     KeyNotLost { id: KeyId, reason: &'static str },
-    #[error(
-        "this gateway seals with key {id}, which is declared lost: download the objects that only it \
-         can still read, and restart it"
-    )]
-    SealingKeyLost { id: KeyId },
     #[error("invalid access key: {reason}")]
     InvalidAccessKey { reason: String },
     #[error(transparent)]

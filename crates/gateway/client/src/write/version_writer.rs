@@ -215,6 +215,7 @@ impl VersionWriter {
         if self.has_failed {
             return Err(ClientError::AlreadyFailed);
         }
+        version.client.check_sealing_key()?;
         if self.written_size != version.body_size {
             return Err(ClientError::WrongBodySize {
                 expected: version.body_size,

@@ -47,8 +47,6 @@ struct Shared {
     /// Of the last periodic refresh.
     refresh_error: ArcSwap<Option<String>>,
     has_checked_keyring: AtomicBool,
-    /// The sealing key, while it is declared lost and only this process has it.
-    lost_key_id: ArcSwap<Option<KeyId>>,
     keyring_file: PathBuf,
     /// The last sealing key whose activation is in the catalog, or the first key, which needs none.
     recorded_key_id: ArcSwap<KeyId>,
@@ -85,7 +83,6 @@ impl AccessKeyCache {
             read_at: watch::Sender::default(),
             refresh_error: ArcSwap::default(),
             has_checked_keyring: AtomicBool::default(),
-            lost_key_id: ArcSwap::default(),
             keyring_file,
             recorded_key_id: ArcSwap::from_pointee(first_key_id),
             activation_lock: Mutex::default(),
@@ -219,9 +216,12 @@ impl AccessKeyCache {
         });
         let lost_id =
             activated_keys.find_lost_sealing_key(&client.get_keyring(), &self.0.keyring_file);
-        self.0.lost_key_id.store(Arc::new(lost_id));
-        let loss = lost_id.map(|id| GatewayError::SealingKeyLost { id }.to_string());
-        readiness.set_problem(ProblemKind::Keyring, problem.or(loss));
+        client.set_lost_key(lost_id);
+        let loss = client
+            .check_sealing_key()
+            .err()
+            .map(|error| error.to_string());
+        readiness.set_problem(ProblemKind::Keyring, loss.or(problem));
         self.0.has_checked_keyring.store(true, Ordering::Release);
         // Only the hospital's own keyring opens its access keys, so a trial keyring marks nothing.
         if !self.0.snapshot.load().keys.is_empty() {
@@ -250,10 +250,7 @@ impl AccessKeyCache {
     /// if this gateway stopped in between, gateways that lack the key would stay ready. Does
     /// nothing while there is no access key, and so no request.
     pub async fn record_activation(&self, keyring: &Keyring) -> Result<(), GatewayError> {
-        if **self.0.lost_key_id.load() == Some(keyring.get_sealing_key_id()) {
-            let id = keyring.get_sealing_key_id();
-            return Err(GatewayError::SealingKeyLost { id });
-        }
+        self.0.client.check_sealing_key()?;
         let is_recorded = || **self.0.recorded_key_id.load() == keyring.get_sealing_key_id();
         if is_recorded() || self.0.snapshot.load().keys.is_empty() {
             return Ok(());
