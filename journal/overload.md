@@ -111,7 +111,7 @@ It changes no message and no order rule.
 |---|---|
 | The stall detector does not count a check at which a thread that writes the state is runnable ([bug 1560](bugs/bug-1560-starved-leader-hands-over.md)) | `writer_threads.rs` |
 | A queue that overflows a lowered limit starts its newest write, and refuses those that have waited 100 ms ([bug 1561](bugs/bug-1561-hot-keys-under-overload.md)) | `queue.rs` |
-| For 5 s after a fence has refused a write, a ticket that takes 100 ms longer than the fastest is a signal | `leader_load.rs` |
+| For 5 s after a fence has refused a write, a ticket that takes 100 ms longer than the fastest is a signal | **Removed** ([bug 1661](bugs/bug-1661-longer-route-counts-as-overload.md)). The figures below include it; without it, one run gave 62% with hot keys |
 | A write raises the limit when it is stored, instead of at its ticket. The first refusal is a signal if a quarter of the nodes are busy ([bug 1562](bugs/bug-1562-limit-overshoots-nodes.md)) | The client's `admission.rs`, `busy_nodes.rs` |
 
 ### Each option by itself

@@ -7,7 +7,8 @@
 **Fix.** Both waits are shorter, and the order rule is unchanged. A queue that overflows a lowered limit starts its newest write, and refuses those that have waited 100 ms. While fences refuse writes,
 a slow ticket lowers the limit. Goodput is 61 to 102%, which usually misses the goal of 90% ([overload](../overload.md#the-second-version)).
 
-**Tests.** `congested_queue_that_has_overflowed_starts_no_old_request_and_keeps_the_server_busy`, `overflow_without_congestion_refuses_no_waiter_and_keeps_their_order` and
-`slow_ticket_is_an_overload_only_after_a_conflict_and_beyond_the_distance`.
+**Tests.** `congested_queue_that_has_overflowed_starts_no_old_request_and_keeps_the_server_busy` and `overflow_without_congestion_refuses_no_waiter_and_keeps_their_order`.
 
 **Cost.** Under such an overload the median refusal takes 0.12 to 0.22 s instead of a few milliseconds. The writes that wait when it begins are refused, where most had succeeded late.
+
+**Partly undone.** The signal of slow tickets caused [bug 1661](bug-1661-longer-route-counts-as-overload.md), and is removed. The figures above include it.

@@ -13,4 +13,4 @@
 **Second find.** A model tester repeated a command that had failed to settle. It found nothing to change, and exited with 0. Such a command now always waits for a
 settled head. For a while it settled its upload lease at the start instead, and another model tester showed that `access-key revoke` then revoked nothing with three operators down.
 
-**Third find.** A command was recognized by the absence of a record, which a gateway with a failing disk shares, so that one used an unsettled lease. The attempt to open a record now decides. Only the tester's script shows it.
+**Third find.** A command was recognized by the absence of a record, which a gateway with a failing disk shares, so that one used an unsettled lease. A command now says so itself. `receipt_lists_an_upload_whose_lease_a_rollback_has_lost` failed until then.

@@ -4,6 +4,7 @@
 
 **Cause.** A ticket counted as slow beyond the shortest round trip ever seen. The lowered limit made writes wait, their fences refused some, and that kept the signal enabled.
 
-**Fix.** The minimum covers the last 5 to 10 s. The goodput with hot keys was not measured again.
+**Fix.** The signal is removed. A minimum over the last 5 to 10 s was built first, but the tester had also shown a fivefold loss with a jitter of 10 to 250 ms, which no minimum cures.
+A signal must be the leader's own waiting time. The goodput with hot keys under overload was measured with the signal, and not again without it.
 
-**Test.** `longer_route_stops_counting_as_an_overload`.
+**Test.** None in the suite, because the mechanism is gone. The tester's script passes.

@@ -53,7 +53,7 @@ pub struct Acknowledgements {
     /// The `version` that is durable. `None` if there is no record, or its fsync is stalled.
     synced_version: watch::Sender<Option<u64>>,
     has_record: AtomicBool,
-    needs_record: AtomicBool,
+    is_settlement_deferred: AtomicBool,
 }
 
 /// Returns whether `progress` has reached `version`. After `limit` it marks `progress` as stalled.
@@ -77,9 +77,13 @@ impl Acknowledgements {
         self.has_record.load(Ordering::Acquire)
     }
 
-    /// Returns whether `open_record` has been called, as only a gateway does.
-    pub(crate) fn needs_record(&self) -> bool {
-        self.needs_record.load(Ordering::Acquire)
+    /// Declares that this process uploads nothing, and calls `settle_mutations` at its end.
+    pub fn defer_settlement(&self) {
+        self.is_settlement_deferred.store(true, Ordering::Release);
+    }
+
+    pub(crate) fn is_settlement_deferred(&self) -> bool {
+        self.is_settlement_deferred.load(Ordering::Acquire)
     }
 
     pub(crate) fn list_positions(&self) -> Vec<BranchPosition> {
@@ -144,7 +148,6 @@ impl Acknowledgements {
         self: Arc<Self>,
         path: PathBuf,
     ) -> io::Result<impl Future<Output = ()>> {
-        self.needs_record.store(true, Ordering::Release);
         let open = move || -> io::Result<_> {
             let result = UnsyncedRecord::open(&path)?;
             File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?;

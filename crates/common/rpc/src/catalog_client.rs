@@ -114,14 +114,9 @@ impl CatalogClient {
         self.acknowledgements.clone()
     }
 
-    /// Returns when the leader last signalled that this hospital's writes have a standing queue, or
-    /// a slow ticket showed one.
+    /// Returns when the leader last signalled that this hospital's writes have a standing queue.
     pub fn get_overload_time(&self) -> Option<Instant> {
         self.leader_load.lock().overloaded_at
-    }
-
-    pub(crate) fn get_leader_load(&self) -> &Mutex<LeaderLoad> {
-        &self.leader_load
     }
 
     pub(crate) fn record_queue_age(&self, queue_age_ms: Option<u32>) {

@@ -86,8 +86,7 @@ impl CatalogClient {
         segment: SegmentId,
         urgency: Urgency,
     ) -> Result<bool, CatalogError> {
-        // A command-line tool uploads nothing, and calls `settle_mutations` at its end.
-        if !self.get_acknowledgements().needs_record() {
+        if self.get_acknowledgements().is_settlement_deferred() {
             return Ok(true);
         }
         let process = self.run_query(GetProcess::FROM_THIS_RELEASE).await?;

@@ -55,20 +55,14 @@ impl CatalogClient {
         let future = acquisition.future.insert(Box::pin(async move {
             let unix_ms = Some(read_wall_clock_ms());
             let request = CatalogRequest::AcquireTicket(scope, catalog.get_fence(), unix_ms);
-            let sent_at = Instant::now();
             let reply = catalog.send_idempotent(Route::Leader, &request).await?;
-            let received_at = Instant::now();
-            catalog
-                .get_leader_load()
-                .lock()
-                .record_ticket(received_at - sent_at, received_at);
             let outcome: Result<TicketGrant, Refusal> = reply.0;
             let grant = outcome?;
             catalog.record_queue_age(grant.queue_age_ms);
             Ok(HeldTicket {
                 grant,
                 catalog,
-                received_at,
+                received_at: Instant::now(),
                 is_open: AtomicBool::new(true),
             })
         }));
@@ -154,9 +148,6 @@ impl HeldTicket {
         let command = Command::Mutate(Box::new(mutation.clone()));
         let result = self.catalog.commit_command(command, may_wait).await;
         self.is_open.store(result.is_err(), Relaxed);
-        if matches!(result, Err(CatalogError::Refused(Refusal::Conflict))) {
-            self.catalog.get_leader_load().lock().conflicted_at = Some(Instant::now());
-        }
         let reply = result?;
         Ok(Commit {
             date_unix_ms: reply.date_unix_ms.unwrap_or(self.grant.date_unix_ms),

@@ -46,6 +46,7 @@ impl GatewayArguments {
     pub async fn start_client(&self) -> Result<Client> {
         let (context, config) = self.create_context()?;
         let client = coravel_s3::start_client(&context, &config).await?;
+        client.defer_settlement();
         ensure!(
             tokio::time::timeout(READY_TIMEOUT, client.wait_until_ready())
                 .await

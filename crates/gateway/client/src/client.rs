@@ -227,6 +227,13 @@ impl Client {
         self.0.lease_maintenance.wait().await;
     }
 
+    /// Lets this client use upload leases that are not settled. It must then upload nothing, and end
+    /// with `settle_and_shut_down` if it has changed anything.
+    pub fn defer_settlement(&self) {
+        let catalog = self.0.monitor.get_view().get_catalog();
+        catalog.get_acknowledgements().defer_settlement();
+    }
+
     /// Like `shut_down`, for a process that keeps no record of its acknowledged mutations. Fails
     /// unless they are settled.
     pub async fn settle_and_shut_down(&self) -> Result<()> {
