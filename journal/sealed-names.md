@@ -113,6 +113,9 @@ was still full 20 s after the deletion of every object, and with a plain one it 
 and each deletion for `tombstone_retention`. A full catalog could trim the feed early, since a gap only causes a scan. It now [does](#the-feed-of-a-full-catalog), which ends the refusals on
 256 MiB, but not on that test's 96 MiB (bug 1650).
 
+Commit 553cbc18 has that attempt, with its costs, and the next commit removes it. The command-line tests have not run with it. Its upgrade step would be: after the finalization, pass the keys of
+`status --unrecoverable` through `object open-names`, or first set `seal_new_buckets = false` on every gateway.
+
 ## Mistakes found on the way
 
 - Running all of `tests/s3` with sealed buckets found one failure. A bucket that is created again inherits the deletion markers of its predecessor, and under another
