@@ -10,6 +10,7 @@
 what the nodes have, if the error is that of another valid stripe. Only two things tell the choices apart: the stripe's tag, which needs the hospital's key, and the digest of a whole projection,
 which answers only for all stripes together. With `n` such stripes, that is a search of at least 2^`n` inputs of BLAKE3. A digest per block and slot would end it for new data, at 12 kB per
 projection of 4 MB and a new format, and would not help stored data. A gateway reads the object, so an upload of it restores all six slots.
+The argument [holds only for deliberate errors](../no-fix-arguments.md).
 
 **Tests.** `undecided_stripe_search`, `search_is_undecided_only_if_combinations_remain`, `segment_is_unverified_while_its_repairs_are_undecided`.
 

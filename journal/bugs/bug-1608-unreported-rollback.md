@@ -13,7 +13,7 @@ removes it. Meanwhile the restart counts as a loss of its hospital (`restarts.rs
 
 | Option | Verdict |
 |---|---|
-| Settle undeletions too, as rules, tags and locks are | A third addition to that list, and it leaves dates and buckets |
+| Settle undeletions too, as rules, tags and locks are | Done too, as bug 1548, but it leaves dates and buckets |
 | Count every unconfirmed election | One stopped gateway would pause rules after each ordinary election, and each lookup would decode up to 1,024 branches |
 | Count every registered gateway | A retired one that nobody has revoked would pause rules at each restart |
 
