@@ -4,10 +4,20 @@ use crate::capture::list_repaired_segments;
 use crate::coalitions::check_masks;
 use crate::fixture::RelayedCluster;
 use anyhow::{Result, ensure};
-use coravel_cluster_tests::{ReleaseVersion, STRIPE_SIZE, TestOptions, wait_until};
+use coravel_cluster_tests::{ReleaseVersion, STRIPE_SIZE, TestCluster, TestOptions, wait_until};
 use coravel_protocol::node::{BatchRequest, NodeRequest, RepairMethod};
 use coravel_types::*;
 use std::collections::BTreeSet;
+
+async fn wipe_and_repair(cluster: &mut TestCluster, name: &str) -> Result<()> {
+    cluster.wipe_processes(&[name])?;
+    cluster.start_and_wait(&[name]).await?;
+    let metric = "repair_attempts_total{outcome=\"restored\"";
+    wait_until(&format!("the repair of {name}"), async || {
+        Ok(cluster.read_metric(name, metric).await? >= 1.0)
+    })
+    .await
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn previous_release_works_at_each_position_of_a_chain() -> Result<()> {
@@ -51,16 +61,10 @@ async fn previous_release_works_at_each_position_of_a_chain() -> Result<()> {
 
     // Without the spare, a target of this release needs the helper of the previous one.
     fixture.cluster.kill_processes(&names[4..5])?;
-    for index in [0, 5] {
-        let name = &names[index];
-        fixture.cluster.wipe_processes(&[name])?;
-        fixture.cluster.start_and_wait(&[name]).await?;
-        let metric = "repair_attempts_total{outcome=\"restored\"";
-        wait_until("the repair", async || {
-            Ok(fixture.cluster.read_metric(name, metric).await? >= 1.0)
-        })
-        .await?;
-    }
+    wipe_and_repair(&mut fixture.cluster, &names[5]).await?;
+    // The lease's roster may still list the old disk of slot 5, and then needs the spare's.
+    fixture.cluster.start_and_wait(&names[4..5]).await?;
+    wipe_and_repair(&mut fixture.cluster, &names[0]).await?;
 
     let segments = list_repaired_segments(&fixture, &fixture.relays.list_exchanges())?;
     check_masks(&segments);
@@ -78,7 +82,7 @@ async fn previous_release_works_at_each_position_of_a_chain() -> Result<()> {
     let positions: BTreeSet<_> = positions.collect();
     ensure!(positions.len() == 5, "positions={positions:?}");
     // The four remaining projections include both repaired ones.
-    fixture.cluster.kill_processes(&names[3..4])?;
+    fixture.cluster.kill_processes(&names[3..5])?;
     fixture.cluster.check_objects(&objects).await?;
     fixture.cluster.finish()
 }
