@@ -51,7 +51,7 @@ took the date of the preceding version, and hid it. The first design never advan
 | One mutation of a key per log entry | Limits a key to the rate of commits, in every bucket |
 | **Refuse the mutation, and let the gateway send it again in the next second** | Chosen. No date is in a future second |
 
-The cost is that a key gets at most 500 versions a second. A write that waits for over 200 ms can get 503, like any delayed write beside a later one.
+The cost is that a key gets at most 500 versions a second. A write that waits [keeps its ticket](bugs/bug-1760-busy-key-gets-503.md).
 A key that is already dated ahead, after a step of the clocks, advances its second instead, because its wait could last a day.
 
 ## Dates that confirm nothing

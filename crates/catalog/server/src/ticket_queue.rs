@@ -130,9 +130,24 @@ impl<W> TicketQueue<W> {
         self.remove_expired_tickets(now);
         let time = catalog_time.max(TicketTime(self.last_time.0 + 1));
         self.last_time = time;
+        self.open_ticket(gateway, time, resources, now);
+        time
+    }
+
+    /// Makes the ticket `time` delay later mutations, unless it does already or has not been issued.
+    pub fn open_ticket(
+        &mut self,
+        gateway: GatewayId,
+        time: TicketTime,
+        resources: Vec<Resource>,
+        now: Instant,
+    ) {
+        if time > self.last_time || self.tickets.contains_key(&time) {
+            return;
+        }
         let count = self.resource_counts.entry(gateway.hospital).or_default();
         if resources.is_empty() || *count + resources.len() > MAX_RESOURCES_PER_HOSPITAL {
-            return time;
+            return;
         }
         *count += resources.len();
         let entries = resources.iter().map(|&resource| (resource, time));
@@ -145,7 +160,6 @@ impl<W> TicketQueue<W> {
             watchers: Vec::new(),
         };
         self.tickets.insert(time, ticket);
-        time
     }
 
     /// Restarts the timeout of a ticket whose mutation is being prepared.
@@ -334,6 +348,28 @@ mod tests {
             );
             assert_eq!(Vec::from_iter(queue.tickets.into_keys()), [second, third]);
         }
+    }
+
+    #[test]
+    fn reopened_ticket_delays_only_later_tickets_until_it_expires() {
+        let (now, resources) = (Instant::now(), [Resource(0)]);
+        let mut queue = Queue::new(TicketTime(0), now);
+        let [first, second, third] = [(); 3].map(|()| issue_ticket(&mut queue, &resources, now));
+        for time in [first, second] {
+            queue.release_ticket(GATEWAY, time);
+        }
+        for time in [second, second, TicketTime(third.0 + 1)] {
+            queue.open_ticket(GATEWAY, time, resources.to_vec(), now);
+        }
+        assert_eq!(queue.resource_counts[&GATEWAY.hospital], 2);
+        assert!(!is_delayed(&mut queue, first, &resources, now));
+        assert!(is_delayed(&mut queue, third, &resources, now));
+        assert!(!is_delayed(
+            &mut queue,
+            third,
+            &resources,
+            now + TICKET_TIMEOUT
+        ));
     }
 
     #[test]

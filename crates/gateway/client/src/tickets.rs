@@ -14,7 +14,7 @@ use coravel_admission::Overloaded;
 use coravel_names::{KeyForm, Translator};
 use coravel_protocol::command::{Mutation, MutationOrder, MutationSignature, Operation, Refusal};
 use coravel_protocol::ticket::{
-    FENCE_TOLERANCE, TicketGrant, TicketOrder, TicketScope, TicketTime,
+    FENCE_TOLERANCE, MAX_TICKET_AGE, TicketGrant, TicketOrder, TicketScope, TicketTime,
 };
 use coravel_rpc::{CatalogError, Commit, HeldTicket};
 use coravel_runtime::read_wall_clock_ms;
@@ -214,8 +214,7 @@ impl RequestTicket {
     }
 
     /// Sends `operation`, whose keys are plain, under a new request ID. If its bucket has been
-    /// replaced by one of another form, the ticket covers other keys, and counts as stale. So does
-    /// one whose mutation must wait for the next second, because later tickets pass it meanwhile.
+    /// replaced by one of another form, the ticket covers other keys, and counts as stale.
     pub async fn commit_operation(
         &self,
         client: &Client,
@@ -226,10 +225,6 @@ impl RequestTicket {
         match (self.send_operation(client, lease, operation).await, bucket) {
             (Err(CatalogError::Refused(Refusal::WrongKeyForm)), Some(bucket)) => {
                 client.0.translator.fetch_form(&bucket).await?;
-                Err(Refusal::StaleTicket.into())
-            }
-            (Err(CatalogError::Refused(Refusal::DatesExhausted { delay_ms })), _) => {
-                sleep(Duration::from_millis(delay_ms)).await;
                 Err(Refusal::StaleTicket.into())
             }
             (result, _) => result,
@@ -252,7 +247,7 @@ impl RequestTicket {
         translator
             .seal_operation(&form, &mut operation, branch)
             .await?;
-        let mutation = Mutation {
+        let mut mutation = Mutation {
             request_id: lease.allocate_request_id(),
             start: self.get_grant().position,
             operation,
@@ -265,10 +260,47 @@ impl RequestTicket {
         };
         // The writes of one key behind a long copy must not occupy their access key's whole queue.
         let may_wait = || !is_delaying_own_tenant();
-        let send = || self.held.commit_mutation_while(&mutation, may_wait);
-        let commit = client.send_until_decided(lease, send).await?;
-        record_date(commit.date_unix_ms);
-        Ok(commit)
+        let mut date_wait = DateWait::default();
+        loop {
+            let send = || self.held.commit_mutation_while(&mutation, may_wait);
+            match client.send_until_decided(lease, send).await {
+                Ok(commit) => {
+                    record_date(commit.date_unix_ms);
+                    return Ok(commit);
+                }
+                Err(error) => sleep(date_wait.compute_retry_delay(error)?).await,
+            }
+            mutation.request_id = lease.allocate_request_id();
+            mutation.sent_unix_ms = Some(read_wall_clock_ms());
+        }
+    }
+}
+
+/// A mutation that is refused with `DatesExhausted` is sent again with the same ticket, which the
+/// leader keeps open.
+#[derive(Default)]
+struct DateWait {
+    retry_count: u64,
+}
+
+impl DateWait {
+    /// Returns the final error if the ticket permits no further attempt.
+    fn compute_retry_delay(&mut self, error: CatalogError) -> Result<Duration, CatalogError> {
+        match error {
+            CatalogError::Refused(Refusal::DatesExhausted { delay_ms }) => {
+                self.retry_count += 1;
+                // Each attempt is in a later second.
+                if self.retry_count > MAX_TICKET_AGE.as_secs() {
+                    return Err(Refusal::QueueTimeout.into());
+                }
+                Ok(Duration::from_millis(delay_ms))
+            }
+            // A later ticket's mutation was logged in the next second before the refusal was applied.
+            CatalogError::Refused(Refusal::Conflict) if self.retry_count > 0 => {
+                Err(Refusal::StaleTicket.into())
+            }
+            error => Err(error),
+        }
     }
 }
 
@@ -281,5 +313,24 @@ pub(crate) fn convert_commit_error(error: CatalogError) -> ClientError {
             reason: refusal.to_string(),
         },
         error => error.into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ticket_is_replaced_only_after_a_conflict_that_follows_a_date_wait() {
+        let mut wait = DateWait::default();
+        let mut get_delay = |refusal: Refusal| wait.compute_retry_delay(refusal.into());
+        let exhaustion = || Refusal::DatesExhausted { delay_ms: 900 };
+        assert_eq!(get_delay(Refusal::Conflict), Err(Refusal::Conflict.into()));
+        for _ in 0..MAX_TICKET_AGE.as_secs() {
+            assert_eq!(get_delay(exhaustion()), Ok(Duration::from_millis(900)));
+        }
+        assert_eq!(get_delay(exhaustion()), Err(Refusal::QueueTimeout.into()));
+        let expected = Err(Refusal::StaleTicket.into());
+        assert_eq!(get_delay(Refusal::Conflict), expected);
     }
 }

@@ -6,6 +6,7 @@ use coravel_protocol::catalog::{CatalogRequest, DatedOutcome};
 use coravel_protocol::command::{Mutation, Operation, Refusal, SettingName};
 use coravel_protocol::query::{GetSetting, ListBuckets};
 use coravel_protocol::ticket::{TICKET_TIMEOUT, TicketGrant, TicketOrder, TicketScope};
+use coravel_protocol::versions::{BucketChange, VersionOperation};
 use coravel_rpc::{CatalogError, HeldTicket};
 use coravel_runtime::read_wall_clock_ms;
 use coravel_types::{CommitIndex, Identity};
@@ -84,6 +85,51 @@ async fn silent_ticket_expires_and_renewed_ticket_stays_first() {
     tokio::try_join!(commit_slowly, last.commit_mutation(&last_mutation)).unwrap();
     let result = silent.commit_mutation(&silent_mutation).await;
     assert_eq!(result, Err(Refusal::Conflict.into()));
+}
+
+/// Returns the last ticket of a burst of delete markers that has exhausted the dates of its second.
+async fn exhaust_dates(writer: &Writer) -> HeldTicket {
+    loop {
+        let mut mutations = join_all((0..200).map(|_| prepare_delete(writer))).await;
+        mutations.sort_by_key(|(ticket, _)| ticket.get_grant().ticket.time);
+        let commits = mutations
+            .iter()
+            .map(|(ticket, mutation)| ticket.commit_mutation(mutation));
+        let last_result = join_all(commits).await.pop().unwrap();
+        if let Err(CatalogError::Refused(Refusal::DatesExhausted { .. })) = last_result {
+            return mutations.pop().unwrap().0;
+        }
+    }
+}
+
+#[tokio::test]
+async fn mutation_that_waits_for_the_next_second_keeps_its_order() {
+    let (_cluster, writer) = start_writer().await;
+    let operation = Operation::Versions(VersionOperation::ChangeBucket {
+        bucket: BUCKET.into(),
+        change: BucketChange::SetVersioning { is_enabled: true },
+    });
+    writer.run_operation(operation).await.unwrap();
+    let commit_delete = async |ticket: &HeldTicket| loop {
+        let order = ticket.build_order(None);
+        let mutation = writer.build_ticket_mutation(ticket, order, build_delete());
+        match ticket.commit_mutation(&mutation).await {
+            Err(CatalogError::Refused(Refusal::DatesExhausted { delay_ms })) => {
+                sleep(Duration::from_millis(delay_ms)).await;
+            }
+            result => break result,
+        }
+    };
+    let refused = exhaust_dates(&writer).await;
+    let commit_slowly = async {
+        tokio::select! {
+            never = refused.renew_periodically() => match never {},
+            () = sleep(Duration::from_millis(1500)) => {}
+        }
+        commit_delete(&refused).await
+    };
+    let commit_later = async { commit_delete(&prepare_delete(&writer).await.0).await };
+    tokio::try_join!(commit_slowly, commit_later).unwrap();
 }
 
 #[tokio::test]

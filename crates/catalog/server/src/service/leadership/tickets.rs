@@ -48,6 +48,14 @@ impl Tickets {
         }
     }
 
+    /// Keeps later mutations of `resources` behind one that its gateway sends again.
+    pub fn reopen_ticket(&self, gateway: GatewayId, ticket: Ticket, resources: Vec<Resource>) {
+        if ticket.branch == self.branch {
+            let mut queue = self.queue.lock();
+            queue.open_ticket(gateway, ticket.time, resources, Instant::now());
+        }
+    }
+
     /// Returns `QueueTimeout` if a lower ticket still covers `resources` after `MAX_QUEUE_DURATION`.
     pub async fn wait_for_predecessors(
         &self,

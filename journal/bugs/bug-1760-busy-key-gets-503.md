@@ -1,0 +1,18 @@
+# Bug 1760: concurrent writes of one versioned key got 503 without a stall
+
+**Found by** a model tester. With 32 connections, 5% of the writes failed once the key exceeded 500 versions a second.
+
+**Cause.** After `DatesExhausted` each write slept until the next second, and then took a new ticket with its old arrival. The first commit was then after the fences of the others.
+
+**Fix.** The leader reopens the ticket at that refusal, and the gateway sends the mutation again with the same ticket and fence. Later tickets wait behind it.
+
+| Option | Verdict |
+|---|---|
+| Keep the ticket only in the gateway | The leader closes it when it logs the mutation, so a write of the next second would pass it |
+| Keep every ticket open until its outcome | Limits every key to one write per commit |
+| Take the new ticket before the sleep | Fails for a write that waits in two seconds |
+
+**Remains.** A later ticket can be logged in the next second before the refusal is applied. The refused write then takes a new ticket, and gets 503 only if it has by then waited for over 0.2 s,
+which takes slow commits or about 500 waiting writes. A gateway that stops during the wait delays the key's writes for 5 s.
+
+**Tests.** `mutation_that_waits_for_the_next_second_keeps_its_order`, `reopened_ticket_delays_only_later_tickets_until_it_expires`, `ticket_is_replaced_only_after_a_conflict_that_follows_a_date_wait`.
