@@ -5,8 +5,6 @@ import shutil
 import time
 import urllib.request
 
-import pytest
-
 from cluster import BINARY, expect_error, run_command, start_cluster, wait_until
 
 # More than the 128 missing segments that a node's report can name.
@@ -81,18 +79,17 @@ def test_drain_ends_beside_collected_objects():
         wait_until(has_drain_ended, "the end of the drain", timeout_s=90)
 
 
-@pytest.mark.xfail(reason="known issue", raises=TimeoutError, strict=False)
 def test_rebuild_ends_beside_collected_objects():
     with start_cluster(*SHORT_PERIODS) as cluster:
         restore_collected_objects(cluster)
         run_command(BINARY, "dev", "add-operator", "--dir", cluster.directory, "--name", "new")
         wait_until(lambda: all(node["disk_health"] for node in cluster.get_status()["nodes"]), "all nodes' reports")
         cluster.run_admin_command("operator", "replace", "op0", "--with", "new")
-        deadline = time.monotonic() + 15
-        while any(operator["rebuilding"] for operator in cluster.get_status()["operators"]):
-            if time.monotonic() > deadline:
-                raise TimeoutError("the rebuild has not ended")
-            time.sleep(0.5)
+
+        def has_rebuild_ended():
+            return not any(operator["rebuilding"] for operator in cluster.get_status()["operators"])
+
+        wait_until(has_rebuild_ended, "the end of the rebuild", timeout_s=90)
 
 
 def test_intact_segments_do_not_count_as_unrecoverable():

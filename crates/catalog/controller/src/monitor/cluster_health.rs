@@ -77,6 +77,7 @@ impl Monitor {
         {
             return None;
         }
+        health.unreported_slots = self.list_unreported_slots(&view);
         health.group_coverages = view
             .state
             .map

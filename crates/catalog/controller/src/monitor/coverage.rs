@@ -101,6 +101,18 @@ impl Evidence {
             + unlisted_count.saturating_sub(SLOT_COUNT - WRITE_QUORUM)
     }
 
+    /// Returns whether the segment stays unrecoverable even if all `unreported_slots` have it.
+    pub fn is_permanently_lost(self, unreported_slots: SlotSet) -> bool {
+        let holders = self.select_slots(|holding| holding != Holding::Absent);
+        SlotSet::from_iter(holders.iter().chain(unreported_slots.iter())).count_slots() < ROW_COUNT
+    }
+
+    /// Returns whether `slot` has no part of the segment, which is unrecoverable at present.
+    pub fn is_lost_without_copy(self, slot: Slot) -> bool {
+        self.holdings[slot.to_index()] == Holding::Absent
+            && self.get_readability() == Readability::Unrecoverable
+    }
+
     /// A copy with damage never counts as readable, whichever of its stripes are intact: the others
     /// may have wrong bytes under valid checksums, and a gateway needs its key stripe.
     pub fn get_readability(self) -> Readability {
@@ -136,6 +148,21 @@ pub(super) fn find_evidence(intervals: &[Interval], segment: &LiveSegment) -> Op
             .evidence
             .apply_acknowledgements(segment.acknowledged_slots)
     })
+}
+
+/// Returns the parts of `intervals` that `others` cover. Both are sorted.
+fn intersect_intervals(intervals: &[Interval], others: &[Interval]) -> Vec<Interval> {
+    let overlaps = intervals
+        .iter()
+        .flat_map(|&Interval { ref span, evidence }| {
+            let first = others.partition_point(|other| other.span.end <= span.start);
+            let overlaps = others[first..].iter().map(move |other| Interval {
+                span: other.span.start.max(span.start)..other.span.end.min(span.end),
+                evidence,
+            });
+            overlaps.take_while(|overlap| !overlap.span.is_empty())
+        });
+    overlaps.collect()
 }
 
 /// One step of a scan of the segments in some intervals.
@@ -300,11 +327,13 @@ impl GroupCoverage {
     }
 
     /// If a segment is not known to be readable from durable projections on the current owners of
-    /// `slots`, returns those of them that are known to have it.
+    /// `slots`, returns those of them that are known to have it. A permanently lost segment does not
+    /// count, unless a source has some of it.
     pub(crate) fn find_shortage(
         &self,
         view: &View,
         slots: SlotSet,
+        unreported_slots: SlotSet,
     ) -> StateResult<Option<SlotSet>> {
         let mut owners = self.clone();
         owners
@@ -321,42 +350,39 @@ impl GroupCoverage {
         }
         let is_unsafe = |evidence: &Evidence| evidence.get_readability() != Readability::Readable;
         intervals.retain(|interval| is_unsafe(&interval.evidence));
+        if !intervals.is_empty() {
+            let mut existing = self.list_intervals(view)?;
+            existing.retain(|Interval { evidence, .. }| {
+                evidence.holdings != [Holding::Absent; _]
+                    || !evidence.is_permanently_lost(unreported_slots)
+            });
+            intervals = intersect_intervals(&intervals, &existing);
+        }
         let evidence = self.find_segment(view, &intervals, is_unsafe)?;
         Ok(evidence.map(|evidence| evidence.select_slots(|holding| holding == Holding::Stored)))
     }
 
-    /// Returns whether each live segment through `epoch` that the owner of `slot` lacks is
-    /// unrecoverable, and absent from that slot's other sources too.
+    /// Returns whether `is_lost` holds for each live segment through `epoch` that the owner of `slot`
+    /// lacks.
     pub(super) fn lacks_only_lost_segments(
         &self,
         view: &View,
         slot: Slot,
         epoch: CommitIndex,
+        is_lost: impl Fn(Evidence) -> bool,
     ) -> StateResult<bool> {
-        let get_holding = |interval: &Interval| interval.evidence.holdings[slot.to_index()];
         let mut not_lost = self.list_intervals(view)?;
-        not_lost.retain(|interval| {
-            get_holding(interval) != Holding::Absent
-                || interval.evidence.get_readability() != Readability::Unrecoverable
-        });
+        not_lost.retain(|interval| !is_lost(interval.evidence));
         let mut owner = self.clone();
         owner
             .sources
             .retain(|source| source.is_owner && source.slot == slot);
-        let (end, mut pending) = (IndexPosition::from_commit_end(epoch), Vec::new());
-        let intervals = owner.list_intervals(view)?;
-        for gap in intervals
-            .iter()
-            .filter(|gap| get_holding(gap) != Holding::Stored)
-        {
-            let first = not_lost.partition_point(|other| other.span.end <= gap.span.start);
-            let overlaps = not_lost[first..].iter().map(|other| Interval {
-                span: other.span.start.max(gap.span.start)
-                    ..other.span.end.min(gap.span.end).min(end),
-                evidence: other.evidence,
-            });
-            pending.extend(overlaps.take_while(|overlap| !overlap.span.is_empty()));
-        }
+        let mut gaps = owner.list_intervals(view)?;
+        gaps.retain_mut(|Interval { span, evidence }| {
+            span.end = span.end.min(IndexPosition::from_commit_end(epoch));
+            span.start < span.end && evidence.holdings[slot.to_index()] != Holding::Stored
+        });
+        let pending = intersect_intervals(&gaps, &not_lost);
         Ok(self.find_segment(view, &pending, |_| true)?.is_none())
     }
 
@@ -443,6 +469,29 @@ impl Monitor {
             }
         }
         groups
+    }
+
+    /// Returns the slots that may have projections which no `GroupCoverage` shows: on a node without a
+    /// current report, or on one that is no source of their group, as after a catalog restore.
+    pub(super) fn list_unreported_slots(&self, view: &View) -> SlotSet {
+        if self.may_have_outdated_map() {
+            return SlotSet::from_iter(Slot::ALL);
+        }
+        let mut slots = SlotSet::default();
+        for (id, node) in &self.nodes {
+            let has_offers = node.has_offered_groups()
+                || (node.report.as_ref()).is_some_and(|report| !report.offered_bytes.is_empty());
+            match view.state.map.get_grant(id.operator) {
+                Some(grant)
+                    if has_offers || !node.has_working_disk() || !node.is_report_current =>
+                {
+                    slots.insert(grant.slot);
+                }
+                None if has_offers => return SlotSet::from_iter(Slot::ALL),
+                _ => {}
+            }
+        }
+        slots
     }
 
     pub(super) fn build_group_coverage(&self, view: &View, group: GroupId) -> GroupCoverage {

@@ -1,12 +1,15 @@
 //! Decides which internal commands are due.
 
 use super::Monitor;
+use super::coverage::Evidence;
 use coravel_catalog_state::{
     InternalCommand, KEY_PERIOD_RETENTION, Limits, OwnerRelease, StateError, StateMachine,
     StateResult, TimeQueue, View,
 };
 use coravel_protocol::erasure::REMOVAL_RETENTION;
-use coravel_types::{FeatureLevel, FeatureRange, GatewayId, Identity, Slot};
+use coravel_types::{
+    CommitIndex, FeatureLevel, FeatureRange, GatewayId, Identity, OperatorId, Slot,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -46,7 +49,7 @@ impl Monitor {
             self.next_release_time =
                 now + RELEASE_INTERVAL_PER_HUNDRED_NODES * (self.nodes.len() / 100) as u32;
         }
-        commands.extend(self.find_finished_rebuilds(&view));
+        commands.extend(self.find_finished_rebuilds(&view)?);
         commands.extend(self.find_expired_maintenance(&view, unix_ms));
         commands.extend(self.find_cleanup(&view, unix_ms)?);
         let lost_level = self.find_lost_feature_level(&view)?;
@@ -239,25 +242,63 @@ impl Monitor {
             return Ok(false);
         }
         self.build_group_coverage(view, group)
-            .lacks_only_lost_segments(view, slot, epoch)
+            .lacks_only_lost_segments(view, slot, epoch, |evidence| {
+                evidence.is_lost_without_copy(slot)
+            })
     }
 
-    fn find_finished_rebuilds(&self, view: &View) -> impl Iterator<Item = InternalCommand> {
-        let operators = view.state.header.rebuilding_operators.into_iter().flatten();
-        operators.filter_map(|operator| {
-            let granted_at = view
-                .state
-                .map
-                .membership
-                .operators
-                .get(&operator)?
-                .granted_at;
-            self.has_finished_rebuild(operator, granted_at, view)
-                .then_some(InternalCommand::FinishRebuild {
+    fn find_finished_rebuilds(&self, view: &View) -> StateResult<Vec<InternalCommand>> {
+        let (membership, mut commands) = (&view.state.map.membership, Vec::new());
+        let operators = view.state.header.rebuilding_operators;
+        for (slot, operator) in Slot::ALL.into_iter().zip(operators) {
+            if let Some(operator) = operator
+                && let Some(record) = membership.operators.get(&operator)
+                && let granted_at = record.granted_at
+                && (self.has_finished_rebuild(operator, granted_at, view)
+                    || self.has_exhausted_rebuild(view, operator, slot, granted_at)?)
+            {
+                commands.push(InternalCommand::FinishRebuild {
                     operator,
                     granted_at,
-                })
-        })
+                });
+            }
+        }
+        Ok(commands)
+    }
+
+    /// Returns whether `operator` lacks only segments that no node's return would make recoverable.
+    fn has_exhausted_rebuild(
+        &self,
+        view: &View,
+        operator: OperatorId,
+        slot: Slot,
+        granted_at: CommitIndex,
+    ) -> StateResult<bool> {
+        let mut incomplete_groups = Vec::new();
+        for (_, node) in self.list_operator_nodes(operator) {
+            if !node.findings.is_empty() {
+                return Ok(false);
+            }
+            for owned in &node.groups {
+                if !owned.is_complete_through(granted_at, &view.state) {
+                    if owned.listed_through.is_none() {
+                        return Ok(false);
+                    }
+                    incomplete_groups.push(owned.group);
+                }
+            }
+        }
+        let unreported_slots = self.list_unreported_slots(view);
+        let is_lost = |evidence: Evidence| {
+            evidence.is_lost_without_copy(slot) && evidence.is_permanently_lost(unreported_slots)
+        };
+        for group in incomplete_groups {
+            let coverage = self.build_group_coverage(view, group);
+            if !coverage.lacks_only_lost_segments(view, slot, granted_at, is_lost)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Records that `gateway` has no rollback left to report: the catalog has each of its

@@ -60,7 +60,7 @@ pub(super) struct NodeObservation {
     /// From the reports on `stream`. It counts only together with `report`.
     pub gaps: NodeGaps,
     /// Whether `report` is of the current catalog incarnation, and of the registered, working disk.
-    is_report_current: bool,
+    pub is_report_current: bool,
     /// The commit index at the first report since the node was last down.
     pub reporting_since: Option<CommitIndex>,
     /// Of the process that reported last, and of the one before it.

@@ -168,5 +168,7 @@ fn find_slot_shortage(
         return Ok(Some(slots));
     }
     let coverage = health.group_coverages.get(&group);
-    coverage.map_or(Ok(None), |coverage| coverage.find_shortage(view, slots))
+    coverage.map_or(Ok(None), |coverage| {
+        coverage.find_shortage(view, slots, health.unreported_slots)
+    })
 }

@@ -1,7 +1,7 @@
 //! The leader's soft state, as far as plans depend on it.
 
 use crate::monitor::GroupCoverage;
-use coravel_types::{CatalogHostId, GroupId, NodeId};
+use coravel_types::{CatalogHostId, GroupId, NodeId, SlotSet};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The default describes a cluster without a fault.
@@ -24,6 +24,8 @@ pub struct ClusterHealth {
     pub max_fill_percent: Option<u8>,
     /// The owners of a group without an entry hold all of its segments.
     pub group_coverages: BTreeMap<GroupId, GroupCoverage>,
+    /// The slots that may have projections which `group_coverages` does not show.
+    pub unreported_slots: SlotSet,
     /// The hosts of Raft's voters; two sets during a change. A replaced host may still be one.
     pub voter_sets: Vec<BTreeSet<CatalogHostId>>,
     /// Hosts of the map or of `voter_sets` that are down or do not vote.

@@ -569,3 +569,93 @@ fn previous_owner_is_released_if_the_owner_lacks_only_segments_that_exist_nowher
         assert_eq!(is_released, expected, "case {index}");
     }
 }
+
+/// Returns a leader whose operator 6 replaces operator 0, and the range of segments of group 0 that
+/// every source reports as absent.
+fn replace_operator_beside_lost_segments() -> (Leader, GapRange) {
+    let mut leader = Leader::new();
+    let previous_owner = leader.harness.get_owner(0, 0);
+    let lost = build_range(&leader.put_live_segments("lost", &[0; 3000]), Absent);
+    leader.harness.add_operator(6, None, 1);
+    leader.harness.replace_operator(0, 6, 0).unwrap();
+    leader.send_reports_except(&[]);
+    leader.send_ranges(previous_owner, 0, &[lost]);
+    (0..6).for_each(|slot| leader.send_owner_ranges(slot, &[lost]));
+    (leader, lost)
+}
+
+/// Each edit makes one more slot a possible holder of the `lost` segments.
+const POSSIBLE_HOLDER_EDITS: [fn(&mut Leader, usize, GapRange); 3] = [
+    |leader, slot, _| {
+        let node = leader.harness.get_owner(0, slot);
+        let stream = leader.send_report(node, |_| {});
+        leader
+            .monitor
+            .handle_stream_closed(node, stream, leader.now);
+    },
+    |leader, slot, lost| {
+        let gaps = leader.build_gaps(GroupId(0), slot, &[lost]);
+        leader.send_report(leader.harness.get_owner(0, slot), |report| {
+            add_gaps(report, gaps);
+            report.offered_group_count = 1;
+        });
+    },
+    |leader, slot, _| leader.send_owner_ranges(slot, &[]),
+];
+
+#[test]
+fn rebuild_ends_beside_segments_that_fewer_than_four_slots_may_have() {
+    for (index, edit) in POSSIBLE_HOLDER_EDITS.into_iter().enumerate() {
+        for holder_count in [0, 3, 4] {
+            let (mut leader, lost) = replace_operator_beside_lost_segments();
+            (1..=holder_count).for_each(|slot| edit(&mut leader, slot, lost));
+            leader.apply_due_commands();
+            assert_eq!(
+                leader.get_status().operators[6].rebuilding,
+                holder_count == 4,
+                "edit={index} holder_count={holder_count}"
+            );
+        }
+    }
+}
+
+#[test]
+fn revocation_ignores_only_segments_that_exist_nowhere() {
+    let [stop_owner, offer_group, store_segments] = POSSIBLE_HOLDER_EDITS;
+    let cases: [(_, &[_], _); 7] = [
+        (stop_owner, &[], true),
+        (stop_owner, &[1], true),
+        (offer_group, &[1, 2, 3], true),
+        (offer_group, &[1, 2, 3, 4], false),
+        (store_segments, &[1], false),
+        (store_segments, &[2], false),
+        (store_segments, &[1, 2, 3, 4], false),
+    ];
+    for (index, (edit, slots, expected)) in cases.into_iter().enumerate() {
+        let (mut leader, lost) = replace_operator_beside_lost_segments();
+        slots.iter().for_each(|&slot| edit(&mut leader, slot, lost));
+        let is_allowed = check_operator_revocation(&mut leader, 1).is_ok();
+        assert_eq!(is_allowed, expected, "case {index}");
+    }
+}
+
+#[test]
+fn lost_segments_hide_no_shortage_and_no_pending_repair() {
+    let mut leader = Leader::new();
+    let [lost, pending] = [3000, 1].map(|count| {
+        let segments = leader.put_live_segments(&format!("key{count}"), &vec![0; count]);
+        build_range(&segments, Absent)
+    });
+    let previous_owner = leader.harness.get_owner(0, 0);
+    leader.harness.add_operator(6, None, 1);
+    leader.harness.replace_operator(0, 6, 0).unwrap();
+    leader.send_reports_except(&[]);
+    leader.send_ranges(previous_owner, 0, &[lost, pending]);
+    for slot in 0..6 {
+        leader.send_owner_ranges(slot, &[lost, pending][..if slot < 2 { 2 } else { 1 }]);
+    }
+    leader.apply_due_commands();
+    assert!(leader.get_status().operators[6].rebuilding);
+    assert_invalid(check_operator_revocation(&mut leader, 2), "slots [3, 4, 5]");
+    check_operator_revocation(&mut leader, 1).unwrap();
+}
