@@ -10,7 +10,7 @@ use coravel_protocol::catalog::{CatalogFailure, IncludedPositions, MAX_POSITION_
 use coravel_protocol::history::BranchPosition;
 use coravel_protocol::status::ClusterStatus;
 use coravel_types::{CatalogIncarnation, GatewayId, Identity};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_REPORTING_GATEWAY_COUNT: usize = 4096;
 
@@ -99,11 +99,28 @@ pub async fn check_positions(
                 .map(drop)?;
         }
     }
-    let mut reported = reports.positions.lock();
-    if reported.len() < MAX_REPORTING_GATEWAY_COUNT {
+    record_lost_positions(&mut reports.positions.lock(), gateway, lost, is_complete);
+    Ok(IncludedPositions(has_branch.then_some(included)))
+}
+
+/// Only a complete report replaces the earlier ones, because a command-line tool has its gateway's
+/// identity without its positions.
+fn record_lost_positions(
+    reported: &mut BTreeMap<GatewayId, Vec<BranchPosition>>,
+    gateway: GatewayId,
+    mut lost: Vec<BranchPosition>,
+    is_complete: bool,
+) {
+    let earlier = reported.remove(&gateway).filter(|_| !is_complete);
+    for position in earlier.into_iter().flatten() {
+        if !lost.contains(&position) {
+            lost.push(position);
+        }
+    }
+    lost.truncate(MAX_POSITION_COUNT);
+    if !lost.is_empty() && reported.len() < MAX_REPORTING_GATEWAY_COUNT {
         reported.insert(gateway, lost);
     }
-    Ok(IncludedPositions(has_branch.then_some(included)))
 }
 
 /// A false confirmation of a disk can lose commits.
@@ -157,4 +174,34 @@ pub async fn add_loss_problems(
             .add_lost_commit_problem(Identity::Gateway(gateway), description.to_owned());
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coravel_types::{CommitIndex, HospitalId};
+
+    #[test]
+    fn only_a_complete_report_replaces_the_lost_positions_of_its_gateway() {
+        let gateway = GatewayId {
+            hospital: HospitalId(1),
+            index: 0,
+        };
+        let [first, second] = [1, 2].map(|index| BranchPosition {
+            incarnation: CatalogIncarnation(1),
+            index: CommitIndex(index),
+            branch: None,
+        });
+        let mut reported = BTreeMap::new();
+        for (lost, is_complete, expected) in [
+            (vec![first], true, Some(vec![first])),
+            (vec![], false, Some(vec![first])),
+            (vec![second], false, Some(vec![second, first])),
+            (vec![second], false, Some(vec![second, first])),
+            (vec![], true, None),
+        ] {
+            record_lost_positions(&mut reported, gateway, lost, is_complete);
+            assert_eq!(reported.get(&gateway), expected.as_ref());
+        }
+    }
 }

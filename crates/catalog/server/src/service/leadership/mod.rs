@@ -53,7 +53,7 @@ pub struct StatusQueue {
 
 #[derive(Default)]
 pub struct PositionReports {
-    /// The lost positions in each gateway's last `CatalogRequest::ReportPositions`.
+    /// The lost positions that each gateway has reported, from its last complete report on.
     pub(super) positions: parking_lot::Mutex<BTreeMap<GatewayId, Vec<BranchPosition>>>,
     /// The gateways for which this leader has committed `InternalCommand::RecordRollback`.
     pub(super) recorded_gateways: parking_lot::Mutex<BTreeSet<GatewayId>>,
