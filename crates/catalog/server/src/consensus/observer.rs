@@ -38,7 +38,6 @@ pub async fn follow_raft_state(replica: Arc<Replica>) -> Result<(), ReplicaError
         let view = read_view(&replica.raft);
         if *replica.view.borrow() != view {
             let previous = replica.view.send_replace(view.clone());
-            replica.metrics.is_leader.set(view.is_leader.into());
             if let Some(leader) = view
                 .leader
                 .filter(|_| (previous.leader, previous.vote) != (view.leader, view.vote))
@@ -120,6 +119,9 @@ pub async fn track_readiness(
         let is_connected =
             replica.is_active() && silence.is_some_and(|silence| silence < max_delay);
         replica.health.connected.set_value(is_connected);
+        // Without a quorum, a leader does not learn of its successor.
+        let is_leader = view.is_leader && is_connected;
+        replica.metrics.is_leader.set(is_leader.into());
         let is_trusted = *trust_changes.borrow_and_update();
         let is_applying = apply_delay.measure_delay(&replica) < max_delay;
         replica

@@ -912,3 +912,12 @@ async fn leader_that_is_paused_during_a_replacement_takes_no_voter_for_silent() 
     }
     replace_host(&cluster, old.0, new.0, address).await;
 }
+
+#[tokio::test]
+async fn leader_without_a_quorum_stops_exporting_its_leadership() {
+    let mut cluster = Cluster::start().await;
+    let leader = cluster.find_leader().await;
+    cluster.crash_hosts(&list_other_hosts(&[leader])).await;
+    let is_zero = async || (cluster.get_metric(leader, "is_leader") == 0.0).then_some(());
+    wait_until("is_leader=0", is_zero).await;
+}
