@@ -66,7 +66,10 @@ async fn idle_gateway_starts_more_writes_once_one_has_its_ticket_and_is_stored()
     assert_eq!(running.len(), INITIAL_WRITE_COUNT);
     let (name, metadata) = (build_name("key"), Default::default());
     let mut writer = fixture.client.start_put(&name, 0, &metadata).await.unwrap();
+    // They arrive before the write, because an arrival after an idle second recomputes the limit.
     let mut waiting = [admit_write(), admit_write()];
+    let results = waiting.each_mut().map(FutureExt::now_or_never);
+    assert!(matches!(results, [None, None]));
     // A ticket says nothing about the nodes, so only the stored write counts.
     writer.request_ticket();
     fixture
