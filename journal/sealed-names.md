@@ -22,7 +22,7 @@ The leader checks it **before** it logs a mutation: a refusal in the state machi
 ## The name key
 
 The prototype derived it from one hospital key, whose loss made every object of the bucket unavailable. It is now random, with a copy under each hospital
-key. A sealed setting could hold the copies, but a compromised gateway could replace that and so hide locked versions. They have an append-only table.
+key from the bucket's creation on (bug 1502). A sealed setting could hold the copies, but a compromised gateway could replace that and so hide locked versions. They have an append-only table.
 
 ## The feed
 
@@ -67,7 +67,7 @@ into the whole B-tree, so its writes grew with the square of the key count.
 |---|---|
 | **No timeout; after 15 s the response starts and continues with whitespace** | Removes the refusal at any size. A late failure aborts the response, since a client takes `<Error>` under 200 for an empty listing |
 | Interim `102` responses | Would keep the real status, but Python's `http.client` skips only `100` |
-| **Four ranges at once, and an external merge sort inside the encrypted file** | Writes each key twice, whatever the count. A restart loses the scan's progress, which 0.9 kept |
+| **Four ranges at once, and an external merge sort inside the encrypted file** | Writes each key twice, whatever the count. A restart lost the scan's progress, until bug 1503 |
 | A checkpoint of another gateway, stored in the cluster | Not built. It needs a writer's election, storage outside the buckets and the erasure of its keys, and a restore can invalidate it |
 
 One bucket of 3 million 40-byte keys, release builds, three alternating starts without an index, on tmpfs and loopback. The machine was a shared 32-core Zen 5
@@ -83,7 +83,7 @@ with a load average of 33 to 56, so the times are upper bounds. The ranges and t
 That is 3 s per million keys, or 5 minutes for 100 million (extrapolated). The guess was 1 s. A profile shows 27% in `memcmp` and 30% in the allocator, and under 10% in the cipher:
 each key is an allocation of its own. One arena per run would be the next step.
 
-## Why it is not the default
+## Why it was not the default at first
 
 The default from feature level 10 was built (7beab208) and checked against these conditions.
 
@@ -113,8 +113,33 @@ was still full 20 s after the deletion of every object, and with a plain one it 
 and each deletion for `tombstone_retention`. A full catalog could trim the feed early, since a gap only causes a scan. It now [does](#the-feed-of-a-full-catalog), which ends the refusals on
 256 MiB, but not on that test's 96 MiB (bug 1650).
 
-Commit 553cbc18 has that attempt, with its costs, and the next commit removes it. The command-line tests have not run with it. Its upgrade step would be: after the finalization, pass the keys of
-`status --unrecoverable` through `object open-names`, or first set `seal_new_buckets = false` on every gateway.
+## The default
+
+That decision was reversed in 0.10.0: a changed runbook is no reason to leak patient identifiers. The bugs that stood against it (1500 to 1503, and the plain keys after a
+replacement or a restore) were fixed first. The cases `full_catalog` and `full_catalog_with_long_keys` now name plain keys, so their workload is unchanged: their 96 MiB are
+below the 200 MiB that a new replica needs, and `full_catalog_trims_sealed_feed` covers sealed keys on a supported size. `hedged_listings` names plain keys too. With sealed ones, its
+pages had the same size and passed at a load average of 475, but at 800 three quarters got 503, while a plain run passed. The probable cause is that a sealed page takes the catalog
+longer, so hedges start before its first byte. These options for an unfinalized cluster were judged on paper.
+
+| Option | Verdict |
+|---|---|
+| Each upgraded gateway seals at once, since 0.9.0 reads sealed buckets | Behind a load balancer, the form is chance. A write key could delete a sealed bucket at a new gateway and create a plain one at an old gateway. Gateways of 0.9.0 also copy the name key under superseded keys |
+| The same, but a write key may not delete a sealed bucket before the finalization | An application could not delete a bucket that it has just created |
+| **The default changes at level 10** | All gateways agree at any time, and a downgrade leaves nothing behind. A gateway whose map has level 9 asks the catalog, and fails instead of guessing |
+
+Three alternating runs of one release build, each on a new cluster on one machine: 5,000 objects of 1,000 bytes with 40-byte keys. The 32 cores had a load average of 120 to 245,
+so the table has CPU time in microseconds per request, as gateways + catalog replicas, and no latencies. The load inflates those too.
+
+| | Plain | Sealed |
+|---|---|---|
+| PUT | 1,634 + 3,502; 1,844 + 4,168; 1,962 + 3,996 | 1,788 + 4,176; 1,800 + 3,936; 2,094 + 5,160 |
+| HEAD | 548 + 528; 640 + 706; 616 + 572 | 572 + 554; 694 + 714; 666 + 714 |
+| Listing of one key | 1,095 + 1,585; 1,115 + 1,510; 1,210 + 1,535 | 2,030 + 4,735; 1,325 + 1,495; 1,565 + 2,175 |
+| Listing of 1,000 keys | 7,000 + 4,500; 7,400 + 4,500; 6,500 + 3,600 | 11,700 + 16,900; 10,500 + 13,500; 10,400 + 12,000 |
+| Catalog backup, bytes per object | 361 | 594 to 596 |
+
+PUT and HEAD differ by about as much as the runs. A full page costs the catalog three times as much, because its keys are not adjacent. The backups include each object's entry in
+the feed, which is trimmed after a day. Every gateway also keeps an index of each bucket, and a command that lists a bucket scans all of it into memory.
 
 ## Mistakes found on the way
 

@@ -23,8 +23,8 @@ from botocore.exceptions import ClientError
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = str(Path(os.environ.get("CORAVEL_BINARY", REPOSITORY / "target/release/coravel")).resolve())
 PREVIOUS_BINARY = str(os.environ.get("CORAVEL_0_9_BINARY", REPOSITORY / "target/tools/release-0.9/coravel"))
-# Runs the suite with sealed names as the gateways' default.
-SEALS_NAMES = bool(os.environ.get("CORAVEL_TEST_SEALED_NAMES"))
+# Runs the suite with plain names as the gateways' default.
+SEALS_NAMES = not os.environ.get("CORAVEL_TEST_PLAIN_NAMES")
 STRIPE_SIZE = 256 << 10
 SEGMENT_SIZE = 16 << 20
 MIN_PART_SIZE = 5 << 20
@@ -188,8 +188,8 @@ def print_logs(directory: Path) -> None:
 
 @contextlib.contextmanager
 def start_cluster(*arguments: object, nodes_per_operator: int = 1, binary: str = BINARY) -> Iterator[Cluster]:
-    if SEALS_NAMES and binary == BINARY and "seal_new_buckets" not in str(arguments):
-        arguments += ("--set", "gateway.seal_new_buckets=true")
+    if not SEALS_NAMES and binary == BINARY and "seal_new_buckets" not in str(arguments):
+        arguments += ("--set", "gateway.seal_new_buckets=false")
     with tempfile.TemporaryDirectory(prefix="coravel-s3-") as directory:
         cluster = Cluster(Path(directory) / "cluster")
         try:

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from botocore.exceptions import ClientError
 
-from cluster import BINARY, PREVIOUS_BINARY, expect_error, start_cluster
+from cluster import BINARY, PREVIOUS_BINARY, SEALS_NAMES, expect_error, start_cluster
 from samples import set_versioning
 
 
@@ -65,12 +65,13 @@ def test_write_key_deletes_a_bucket_whose_settings_protect_nothing(request, clus
         writer.delete_bucket(Bucket=bucket)
 
 
-@pytest.mark.parametrize("seals_new_buckets", [False, True])
+@pytest.mark.parametrize("seals_new_buckets", [False, True, None])
 def test_write_key_cannot_replace_a_sealed_bucket_with_a_plain_one(seals_new_buckets):
-    with start_cluster("--set", f"gateway.seal_new_buckets={str(seals_new_buckets).lower()}") as cluster:
+    setting = f"--set=gateway.seal_new_buckets={str(seals_new_buckets).lower()}"
+    with start_cluster(*([] if seals_new_buckets is None else [setting])) as cluster:
         s3, writer = cluster.create_client(), cluster.create_client(0, cluster.create_key("--write", "scans"))
         s3.create_bucket(Bucket="scans", CreateBucketConfiguration={"LocationConstraint": "sealed-names"})
-        if seals_new_buckets:
+        if SEALS_NAMES if seals_new_buckets is None else seals_new_buckets:
             writer.delete_bucket(Bucket="scans")
             with expect_error("AccessDenied"):
                 writer.create_bucket(Bucket="scans", CreateBucketConfiguration={"LocationConstraint": "plain-names"})

@@ -106,3 +106,27 @@ def test_data_of_each_stage_of_an_upgrade_survives_a_rebuild():
         for operator in ["op1", "op2"]:
             cluster.stop_process(*cluster.list_processes(operator=operator))
         check_versions(clients[1], versions)
+
+
+def test_new_buckets_are_sealed_from_the_finalization():
+    with start_cluster("--gateways", 2, binary=PREVIOUS_BINARY) as cluster:
+        gateways, s3 = cluster.list_processes(role="gateway"), cluster.create_client()
+        credentials = cluster.create_key("--write", "before", "--write", "chosen")
+        install_binary(cluster, gateways[:1], BINARY)
+        writer = cluster.create_client(0, credentials)
+        writer.create_bucket(Bucket="before")
+        create_bucket(s3, bucket="chosen")
+        # The other gateway would create it again as a plain bucket.
+        with expect_error("AccessDenied"):
+            writer.delete_bucket(Bucket="chosen")
+        others = [*gateways[1:], *cluster.list_processes(role="node"), *cluster.list_processes(role="catalog")]
+        install_binary(cluster, others, BINARY)
+        cluster.wait_for_full_redundancy()
+        assert "from 9 to 10" in cluster.run_admin_command("upgrade", "finalize")
+        cluster.create_client(1).create_bucket(Bucket="after")
+        writer.create_bucket(Bucket="before")
+        writer.delete_bucket(Bucket="chosen")
+        with expect_error("AccessDenied"):
+            create_bucket(writer, "plain-names", "chosen")
+        writer.create_bucket(Bucket="chosen")
+        assert [is_sealed(s3, bucket) for bucket in ["before", "after", "chosen"]] == [False, True, True]

@@ -9,6 +9,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
+from full_catalog_support import LOCATION_DOCUMENT
 from harness import find_tag, log_message, run_case
 from known_support import (
     IS_CONTROL,
@@ -50,7 +51,7 @@ def run_scenario():
         [f"meta skgid {GROUP_ID} tcp flags == syn ct mark set 1", "ct mark 1 ct direction reply meta priority set 1:1"]
     )
     with GroupCluster("hedged-listings", settings=SETTINGS) as cluster:
-        require_success(cluster.create_client(), "PUT", "/scans/")
+        require_success(cluster.create_client(), "PUT", "/scans/", LOCATION_DOCUMENT.format("plain-names").encode())
         map_keys(cluster, range(1000), put_object)
         cluster.restart_process("gateway0")
         require_ready(cluster, ["gateway0"])

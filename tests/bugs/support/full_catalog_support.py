@@ -13,7 +13,7 @@ LOCATION_DOCUMENT = "<CreateBucketConfiguration><LocationConstraint>{}</Location
 REFUSAL_MESSAGE = "disks are almost full"
 
 
-def is_recovery_blocked(object_count, key_length, headers, deletion_timeout_s, location=None, file_system_mib=96):
+def is_recovery_blocked(object_count, key_length, headers, deletion_timeout_s, location, file_system_mib=96):
     def format_key(index):
         return str(index).zfill(key_length)
 
@@ -31,7 +31,7 @@ def is_recovery_blocked(object_count, key_length, headers, deletion_timeout_s, l
             cluster.mount_tmpfs(name, f"{file_system_mib}m")
             cluster.start_process(name)
         client = cluster.create_client()
-        body = location and LOCATION_DOCUMENT.format(location).encode()
+        body = LOCATION_DOCUMENT.format(location).encode()
         assert wait_until(lambda: client.send_request("PUT", "/scans/", body)[0] == 200, 60) is not None
         pool = ThreadPoolExecutor(8)
         try:

@@ -69,6 +69,11 @@ impl TestOptions {
         self
     }
 
+    /// For a test that finds keys in the catalog's files or in the Trust's reports.
+    pub fn with_plain_names(self) -> Self {
+        self.with_settings(&["gateway.seal_new_buckets=false"])
+    }
+
     pub fn with_nodes_per_operator(self, nodes_per_operator: u16) -> Self {
         Self {
             nodes_per_operator,

@@ -9,8 +9,10 @@ use crate::{Client, Result};
 use coravel_names::{KeyForm, ListedEntry, SealedHistory};
 use coravel_protocol::command::Operation;
 use coravel_protocol::erasure::RemovalPage;
-use coravel_protocol::query::{ListPage, TypedQuery};
+use coravel_protocol::query::{GetPosition, ListPage, TypedQuery};
+use coravel_rpc::CatalogError;
 use coravel_segment::{NameKey, SealError};
+use coravel_types::{ClusterMap, FeatureLevel};
 use std::path::PathBuf;
 
 impl Client {
@@ -30,6 +32,23 @@ impl Client {
             drop(translator.record_bucket(&entry));
         }
         Ok(())
+    }
+
+    /// Returns whether the cluster has the feature level from which new buckets are sealed by default.
+    /// Fails instead of answering `false` from an outdated map.
+    pub async fn has_sealed_default(&self) -> Result<bool> {
+        let has_level =
+            |map: &ClusterMap| map.membership.feature_level >= FeatureLevel::GUARDED_ERASURE;
+        let view = self.0.monitor.get_view();
+        if has_level(&view.get_map()) {
+            return Ok(true);
+        }
+        let version = self.run_query(GetPosition {}).await?.map_version;
+        let map = view.wait_for_version(version).await.map_err(|error| {
+            let reason = error.to_string();
+            CatalogError::Unavailable { reason }
+        })?;
+        Ok(has_level(&map))
     }
 
     /// Permits plain keys in `bucket`, although this client has known a later, sealed one of its name.

@@ -29,11 +29,10 @@ pub struct GatewayConfig {
     /// key, an address and their software, but not a clock, need `false`.
     #[serde(default = "get_true", skip_serializing_if = "bool::clone")]
     pub check_signed_dates: bool,
-    /// Gives a new bucket sealed names unless its request selects plain ones. It is off because
-    /// programs that take keys from the Trust's `status` would get sealed ones; turn it on if keys
-    /// identify patients (journal/sealed-names.md).
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub seal_new_buckets: bool,
+    /// Whether a new bucket gets sealed names if its request selects no form. `None` seals from
+    /// feature level 10, so that gateways of release 0.9 and of this one never disagree.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seal_new_buckets: Option<bool>,
     /// The region that responses report. Signatures for any region are accepted.
     #[serde(default = "get_default_region")]
     pub region: String,
@@ -169,7 +168,7 @@ impl GatewayConfig {
             data_dir: None,
             allow_plain_http: false,
             check_signed_dates: true,
-            seal_new_buckets: false,
+            seal_new_buckets: None,
             region: get_default_region(),
             virtual_host_domains: get_default_domains(),
             tls: None,

@@ -35,7 +35,7 @@ async fn wait_for_stored_keys(cluster: &TestCluster, objects: &Objects) -> Resul
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn flipped_keys_on_the_running_leader_hide_no_object() -> Result<()> {
     let options = TestOptions::default().with_settings(&["catalog.storage.cache_size_bytes=0"]);
-    let mut cluster = TestCluster::start(&options).await?;
+    let mut cluster = TestCluster::start(&options.with_plain_names()).await?;
     // More than one page, because redb keeps a table's root page in memory.
     let objects = cluster.put_objects("patient-scan", [100; 60]).await?;
     wait_for_stored_keys(&cluster, &objects).await?;

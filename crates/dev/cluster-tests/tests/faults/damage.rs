@@ -242,8 +242,8 @@ async fn wrong_bytes_in_different_stripes_of_two_operators_are_restored_beside_a
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn irreparable_object_is_named_stops_no_other_and_ends_with_its_deletion() -> Result<()> {
-    let mut cluster =
-        TestCluster::start(&TestOptions::default().with_settings(&[NO_AUDIT])).await?;
+    let options = TestOptions::default().with_settings(&[NO_AUDIT]);
+    let mut cluster = TestCluster::start(&options.with_plain_names()).await?;
     let mut objects = preload_objects(&cluster, "object", 40).await?;
     let lost_key = "object4";
     objects.remove(lost_key);

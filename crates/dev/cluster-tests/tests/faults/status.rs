@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn status_lists_exactly_the_objects_that_cannot_be_read() -> Result<()> {
-    let options = TestOptions::default().with_nodes_per_operator(2);
+    let options = TestOptions::default()
+        .with_plain_names()
+        .with_nodes_per_operator(2);
     let mut cluster = TestCluster::start(&options).await?;
     let objects = preload_objects(&cluster, "object", 60).await?;
     let names = ["op0-node0", "op0-node1", "op1-node0", "op2-node1"];

@@ -28,7 +28,9 @@ pub struct RelayedCluster {
 impl RelayedCluster {
     /// Starts six operators with two nodes each.
     pub async fn start() -> Result<Self> {
-        Self::start_with_options(&TestOptions::default().with_nodes_per_operator(2)).await
+        // `build_lookup` sends the catalog a plain key.
+        let options = TestOptions::default().with_plain_names();
+        Self::start_with_options(&options.with_nodes_per_operator(2)).await
     }
 
     pub async fn start_with_options(options: &TestOptions) -> Result<Self> {

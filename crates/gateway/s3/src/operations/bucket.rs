@@ -57,7 +57,8 @@ pub(super) async fn create_bucket(
     }
     let (client, bucket) = (&operations.client, &input.bucket);
     let names_option = parse_names_option(configuration.location_constraint.as_ref())?;
-    if operations.seal_new_buckets && names_option == Some(false) {
+    let seals_by_default = operations.seals_by_default().await?;
+    if seals_by_default && names_option == Some(false) {
         caller.check_right(Right::Configure, bucket, Resource::Bucket)?;
     }
     let is_locked = input.object_lock_enabled_for_bucket == Some(true);
@@ -65,7 +66,7 @@ pub(super) async fn create_bucket(
         super::object_lock::record_bucket_lock(&request.extensions)?;
     }
     let creation = async {
-        let result = if names_option.unwrap_or(operations.seal_new_buckets) {
+        let result = if names_option.unwrap_or(seals_by_default) {
             client.create_sealed_bucket(bucket, is_locked).await
         } else if is_locked {
             client
@@ -106,7 +107,7 @@ pub(super) async fn delete_bucket(
             // The write right covers the first, and the second has no effect.
             let ignored_settings = [cors::SETTING_NAME, public_access::SETTING_NAME];
             // The successor of a sealed bucket would have plain names.
-            let requires_plain_names = !operations.seal_new_buckets;
+            let requires_plain_names = !operations.seals_by_default().await?;
             client
                 .delete_unconfigured_bucket(bucket, &ignored_settings, requires_plain_names)
                 .await

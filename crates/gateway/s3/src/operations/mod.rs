@@ -41,7 +41,7 @@ pub(crate) struct Operations {
     pub md5_pool: Md5Pool,
     pub region: String,
     pub lifecycle_rules: Arc<RuleCache>,
-    pub seal_new_buckets: bool,
+    pub seal_new_buckets: Option<bool>,
 }
 
 type Reply<T> = S3Result<S3Response<T>>;

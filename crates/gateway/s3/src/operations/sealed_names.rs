@@ -3,6 +3,8 @@
 //! S3 clients cannot send a header of their own, but all take a location for a new bucket. As in
 //! Ceph, a colon may separate the option from a region.
 
+use super::Operations;
+use crate::error::IntoS3Result;
 use coravel_client::BucketEntry;
 use s3s::dto::BucketLocationConstraint;
 use s3s::{S3Result, s3_error};
@@ -10,8 +12,18 @@ use s3s::{S3Result, s3_error};
 const SEALED_OPTION: &str = "sealed-names";
 const PLAIN_OPTION: &str = "plain-names";
 
+impl Operations {
+    /// Returns whether a creation that selects no form gives sealed names.
+    pub(super) async fn seals_by_default(&self) -> S3Result<bool> {
+        match self.seal_new_buckets {
+            Some(is_sealed) => Ok(is_sealed),
+            None => self.client.has_sealed_default().await.into_s3(),
+        }
+    }
+}
+
 /// Returns whether `location` requires sealed or plain keys. Other locations are ignored, except
-/// a misspelled option, which would silently create a plain bucket.
+/// a misspelled option, which could silently create a bucket of the other form.
 pub(super) fn parse_names_option(
     location: Option<&BucketLocationConstraint>,
 ) -> S3Result<Option<bool>> {
