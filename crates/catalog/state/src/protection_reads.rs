@@ -63,11 +63,11 @@ impl StateMachine {
             Operation::Versions(VersionOperation::DeleteVersions {
                 bucket, deletions, ..
             }) if deletions.iter().any(|deletion| deletion.version.is_some()) => has_rules(bucket),
-            // Without it, an expiry would remove the current version instead of hiding it.
+            // Without it, an overwrite, a deletion or an expiry would remove the current version.
             Operation::Versions(VersionOperation::ChangeBucket {
-                bucket,
                 change: BucketChange::SetVersioning { is_enabled: true },
-            }) => has_rules(bucket),
+                ..
+            }) => Ok(true),
             // A copy of an object onto itself can replace its tags.
             Operation::PutObject {
                 name,

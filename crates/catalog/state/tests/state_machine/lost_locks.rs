@@ -289,7 +289,7 @@ fn undeletions_wait_for_a_settled_head_only_in_a_bucket_with_rules() {
             answer.unwrap()
         })
     };
-    assert_eq!(list_answers(&catalog), [false; 4]);
+    assert_eq!(list_answers(&catalog), [false, false, false, true]);
     let set_rules = Operation::SetSetting {
         name: build_rules_setting_name(BUCKET),
         expected_revision: None,
