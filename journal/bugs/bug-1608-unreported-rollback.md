@@ -26,4 +26,4 @@ between an older version and the restart get 200 or 412.
 
 - It kept one lease per gateway, so the lease of a running command hid that of its dead gateway. Each lease is now recorded, and no expiry is applied while any is unconfirmed.
 - A command that used a stopped gateway's identity paused the rules for good. The closure of a lease carries its positions, so it now confirms that lease.
-- `catalog confirm-disk` restarts the catalog without a new epoch. The confirmed replica now has the leader commit `RecordRestart`, about half a second after the election. Until then a lost date can get 304.
+- `catalog confirm-disk` restarts the catalog without a new epoch. A report to the leader left a gap of half a second, so a confirmation now [starts an epoch](bug-1764-confirmed-disk-skips-fence.md).

@@ -155,7 +155,9 @@ def test_confirmed_disks_count_as_a_loss_until_every_gateway_has_reported() -> N
                 lambda replica=replica: is_listening(int(replica["listen_address"].split(":")[1])), "the replica's port"
             )
             cluster.run_admin_command("catalog", "confirm-disk", host)
-        wait_until(lambda: get_conditional_status() == 200, "an ambiguous date", timeout_s=60)
+        statuses = []
+        wait_until(lambda: statuses.append(get_conditional_status()) or statuses[-1] < 500, "a reply", timeout_s=60)
+        assert statuses[-1] == 200
         cluster.start_process(cluster.get_gateway(0))
         wait_until(lambda: get_conditional_status() == 304, "the gateway's report", timeout_s=60)
 

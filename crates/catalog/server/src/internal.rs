@@ -102,9 +102,6 @@ pub enum PeerRequest {
     /// sender, but exchanges pings with a quorum.
     #[n(34)]
     CanReplaceLeader,
-    /// Leader, from `FeatureLevel::GUARDED_ERASURE`. The sender's disk has been confirmed. Reply: `()`.
-    #[n(35)]
-    ReportConfirmedDisk,
     /// Reply: `HostLogReport`.
     #[n(40)]
     GetLogReport,

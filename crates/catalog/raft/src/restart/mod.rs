@@ -147,6 +147,7 @@ pub struct RestartState {
     committed: Option<LogId>,
     /// From the last round only, because the entry may be lost with the process that reported it.
     undecided: Option<LogId>,
+    is_disk_confirmed: bool,
 }
 
 impl RestartState {
@@ -158,6 +159,7 @@ impl RestartState {
             first_unused_epoch: None,
             committed: None,
             undecided: None,
+            is_disk_confirmed: false,
         }
     }
 
@@ -194,7 +196,10 @@ impl RestartState {
         self.permits_replication(candidate)
             && match self.phase {
                 Phase::Probing | Phase::CatchingUp { .. } => false,
-                Phase::Electing { min_log_id, .. } => last_log_id >= min_log_id.max(self.committed),
+                Phase::Electing { min_log_id, .. } => {
+                    last_log_id >= min_log_id
+                        && (self.is_disk_confirmed || last_log_id >= self.committed)
+                }
                 Phase::Active => true,
             }
     }
@@ -275,9 +280,28 @@ impl RestartState {
         self.committed.max(self.undecided)
     }
 
-    /// Takes an administrator's assertion that the disk has not been rolled back.
+    /// Takes an administrator's assertion that the disk has not been rolled back. A majority of
+    /// witnesses then suffices for a new epoch. The replica votes in no earlier one, because only a
+    /// new epoch fences the nodes, which exposes a false assertion.
     pub fn confirm_disk(&mut self) {
+        self.is_disk_confirmed = true;
+    }
+
+    #[cfg(test)]
+    fn activate_replica(&mut self) {
         self.phase = Phase::Active;
+    }
+
+    fn has_pending_confirmation(&self) -> bool {
+        self.is_disk_confirmed && !self.is_active()
+    }
+
+    fn get_max_old_disk_count(&self) -> usize {
+        if self.has_pending_confirmation() {
+            0
+        } else {
+            MAX_OLD_DISK_COUNT
+        }
     }
 
     /// Decides the next step. Both rounds were sent by this process, and `current` was sent after
@@ -289,7 +313,7 @@ impl RestartState {
         let witnesses = Witnesses::from_rounds(previous, current, Epoch::default());
         let max_promise = current.values().map(|reply| reply.promised_epoch).max();
         let max_promise = max_promise.unwrap_or_default();
-        if witnesses.is_sufficient() {
+        if witnesses.is_sufficient(self.get_max_old_disk_count()) {
             let next_epoch = Epoch(max_promise.0.saturating_add(1));
             self.first_unused_epoch.get_or_insert(next_epoch);
         }
@@ -299,7 +323,8 @@ impl RestartState {
         // An active quorum is awaited however slow it is: two of the witnesses may have old disks.
         let needs_epoch = (has_open_promise || is_restarted_voter)
             && self.accepts_witnesses(&witnesses)
-            && !has_active_quorum(current, own_reply.promised_epoch);
+            && (self.has_pending_confirmation()
+                || !has_active_quorum(current, own_reply.promised_epoch));
         if needs_epoch {
             let min_epoch = self.first_unused_epoch.filter(|_| !self.is_active());
             let epoch = max_promise.max(min_epoch.unwrap_or_default());
@@ -319,8 +344,10 @@ impl RestartState {
 
     /// An active replica sets no minimum log, so the required entry does not concern it.
     fn accepts_witnesses(&self, witnesses: &Witnesses) -> bool {
-        witnesses.is_sufficient()
-            && (self.is_active() || witnesses.get_max_log_id() >= self.get_required_log_id())
+        witnesses.is_sufficient(self.get_max_old_disk_count())
+            && (self.is_active()
+                || self.is_disk_confirmed
+                || witnesses.get_max_log_id() >= self.get_required_log_id())
     }
 
     fn advance_to_epoch(&mut self, epoch: Epoch, witnesses: &Witnesses) -> Step {
@@ -403,13 +430,13 @@ impl<'a> Witnesses<'a> {
 
     /// Returns whether the witnesses include a majority of current disks in every voter set. An image
     /// from before a refill has a former Raft ID, and shows nothing about the other disks.
-    fn is_sufficient(&self) -> bool {
+    fn is_sufficient(&self, max_old_disk_count: usize) -> bool {
         let has_current_majority = |voters: &BTreeSet<ReplicaId>| {
             let witnesses = voters.iter().filter_map(|id| self.replies.get(id));
             let count = witnesses.clone().count();
             let restarted_count = witnesses.filter(|(is_active, _)| !is_active).count();
             count == voters.len()
-                || count - restarted_count.min(MAX_OLD_DISK_COUNT) > voters.len() / 2
+                || count - restarted_count.min(max_old_disk_count) > voters.len() / 2
         };
         !self.voter_sets.is_empty() && self.voter_sets.iter().all(has_current_majority)
     }

@@ -183,12 +183,38 @@ fn build_leader_id(term: u64) -> LeaderId {
 #[test]
 fn promise_ends_replication_and_votes_of_earlier_epochs() {
     let mut rule = RestartState::new(get_id(0), Epoch(0));
-    rule.confirm_disk();
+    rule.activate_replica();
     let (earlier, later) = (build_leader_id(u32::MAX.into()), build_leader_id(1 << 32));
     assert!(rule.permits_vote(&earlier, None) && !rule.needs_probes(earlier.term));
     rule.promise_epoch(Epoch(1));
     assert!(!rule.permits_replication(&earlier) && !rule.permits_vote(&earlier, None));
     assert!(rule.needs_probes(earlier.term) && rule.permits_vote(&later, None));
+}
+
+#[test]
+fn confirmed_replica_votes_only_in_a_new_epoch_of_a_majority() {
+    let build = |hosts: &[u32], epoch| build_round(hosts, &[&[0, 1, 2, 3, 4]], Epoch(epoch));
+    let [minority, majority, promised] = [
+        build(&[0, 1], 6),
+        build(&[0, 1, 2], 6),
+        build(&[0, 1, 2], 7),
+    ];
+    let last_log_id = majority[&get_id(2)].last_log_id;
+    let [earlier, later] = [6, 7].map(|epoch| build_leader_id((epoch << 32) + 1));
+    // The disk precedes the last restart.
+    let mut rule = RestartState::new(get_id(0), Epoch(5));
+    rule.handle_commit(Some(LogId::new(earlier, 9)));
+    rule.confirm_disk();
+    for (round, expected) in [
+        (&minority, Step::Wait),
+        (&majority, Step::RequestPromises(Epoch(7))),
+        (&promised, Step::EnterEpoch(Epoch(7))),
+    ] {
+        assert!(!rule.permits_vote(&later, last_log_id));
+        assert_eq!(rule.handle_probe_rounds(round, round), expected);
+        assert!(!rule.permits_replication(&earlier));
+    }
+    assert!(rule.permits_vote(&later, last_log_id) && !rule.permits_vote(&later, None));
 }
 
 #[test]
@@ -213,7 +239,7 @@ fn leader_that_missed_an_epoch_enters_it() {
         (reply.is_active, reply.vote_epoch, reply.promised_epoch) = (true, epoch, epoch);
     }
     let mut rule = RestartState::new(get_id(0), Epoch(1));
-    rule.confirm_disk();
+    rule.activate_replica();
     assert_eq!(
         rule.handle_probe_rounds(&round, &round),
         Step::EnterEpoch(Epoch(2))

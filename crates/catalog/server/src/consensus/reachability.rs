@@ -32,9 +32,6 @@ pub async fn check_leader_reachability(replica: Arc<Replica>) -> Result<(), Repl
         let interval_start = Instant::now();
         sleep(PING_INTERVAL).await;
         let view = replica.get_view();
-        if let Some(leader) = view.leader {
-            report_confirmed_disk(&replica, leader.host).await;
-        }
         let followed_host = view.leader.filter(|_| !view.is_leader).map(|id| id.host);
         let ping_senders = replica.reachability.take_ping_senders();
         let has_ping = followed_host.map_or(!ping_senders.is_empty(), |leader| {
@@ -173,18 +170,6 @@ async fn hand_over_to_silent_quorum(
         warn_of_handover("a quorum of the replicas");
         let transfer = transfer_leadership_among(replica, |host| hosts.contains(&host));
         let _ = timeout(replica.config.replication.election_timeout, transfer).await;
-    }
-}
-
-async fn report_confirmed_disk(replica: &Replica, leader: CatalogHostId) {
-    if replica.reachability.is_disk_confirmation_unreported()
-        && (replica.state.get_map().membership.feature_level < FeatureLevel::GUARDED_ERASURE
-            || replica
-                .poll_host(leader, PeerRequest::ReportConfirmedDisk)
-                .await
-                == Some(()))
-    {
-        replica.reachability.set_disk_confirmation_unreported(false);
     }
 }
 

@@ -17,7 +17,6 @@ pub struct Reachability {
     /// The leader, while this replica cannot reach it but exchanges pings with a quorum.
     replaceable_leader: Mutex<Option<CatalogHostId>>,
     is_handover_requested: AtomicBool,
-    is_disk_confirmation_unreported: AtomicBool,
     /// When this replica last handed over on request, outside the interval of an earlier handover.
     handover_time: Mutex<Option<Instant>>,
 }
@@ -47,15 +46,6 @@ impl Reachability {
 
     pub fn take_handover_request(&self) -> bool {
         self.is_handover_requested.swap(false, Relaxed)
-    }
-
-    pub fn set_disk_confirmation_unreported(&self, is_unreported: bool) {
-        self.is_disk_confirmation_unreported
-            .store(is_unreported, Relaxed);
-    }
-
-    pub fn is_disk_confirmation_unreported(&self) -> bool {
-        self.is_disk_confirmation_unreported.load(Relaxed)
     }
 
     pub fn record_handover(&self) {

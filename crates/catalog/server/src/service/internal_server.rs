@@ -2,7 +2,7 @@
 
 use super::events::Caller;
 use super::reply::{build_role_failure, send_reply};
-use super::{dates, feed, lost_writes, map_changes, reads, reports};
+use super::{dates, feed, map_changes, reads, reports};
 use crate::consensus::{
     accepts_handover, admit_replica, build_log_report, build_unacknowledged_append, handle_probe,
     send_export, serve_raft_message,
@@ -122,10 +122,6 @@ async fn serve_peer_request(
         PeerRequest::CanReplaceLeader => {
             send_reply(stream, replica.reachability.can_replace_leader(host)).await
         }
-        PeerRequest::ReportConfirmedDisk => {
-            lost_writes::record_restart(replica).await?;
-            send_reply(stream, ()).await
-        }
         PeerRequest::ReportCutOffOperator(operator) => {
             reports::record_cut_off_operator(replica, operator).await?;
             send_reply(stream, ()).await
@@ -219,9 +215,6 @@ fn confirm_disk(replica: &Replica) -> CommandOutcome {
         return Err(Refusal::InvalidRequest { reason });
     }
     tracing::warn!("an administrator confirmed that the disk has not been rolled back");
-    if replica.restart.borrow().get_phase() != Phase::Active {
-        replica.reachability.set_disk_confirmation_unreported(true);
-    }
     replica.restart.send_modify(|rule| rule.confirm_disk());
     replica.hash_comparer.confirm_disk();
     replica.restore.set_confirmed(true);

@@ -123,16 +123,6 @@ fn record_lost_positions(
     }
 }
 
-/// A false confirmation of a disk can lose commits.
-pub async fn record_restart(replica: &Replica) -> Result<(), CatalogFailure> {
-    let (leadership, commands) = (
-        get_leadership(replica)?,
-        vec![InternalCommand::RecordRestart],
-    );
-    let outcome = run_internal_commands(replica, leadership.clock, commands).await;
-    outcome.map(drop)
-}
-
 pub async fn add_loss_problems(
     replica: &Replica,
     leadership: &Leadership,

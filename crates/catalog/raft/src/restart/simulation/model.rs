@@ -15,7 +15,7 @@ impl Simulation {
         let host = &mut self.hosts[index];
         let mut rule = RestartState::new(get_id(index), host.disk.promised_epoch);
         if self.weakening == Some(Weakening::TrustEveryDisk) {
-            rule.confirm_disk();
+            rule.activate_replica();
         }
         host.process.get_or_insert(Process {
             boot_id: self.random.random(),

@@ -229,7 +229,7 @@ impl Scenario {
             self.refill_count += 1;
             self.raft.start_process(host);
             let process = self.raft.hosts[host].process.as_mut();
-            process.expect("the replica runs").rule.confirm_disk();
+            process.expect("the replica runs").rule.activate_replica();
         }
         Ok(())
     }
