@@ -66,6 +66,9 @@ async fn scrub_restores_an_absent_projection_beside_an_unreadable_quarantine() {
     owner.start_process();
     owner.wait_until_complete().await;
     owner.put_projection(GATEWAY, &quarantined).await.unwrap();
+    // The shutdown writes the group's index only with a changed watermark.
+    cluster.catalog.update_state(|state| state.log.push(None));
+    owner.wait_until_complete().await;
     owner.stop_process().await;
     for path in [
         find_extent_path(&disk).await,
