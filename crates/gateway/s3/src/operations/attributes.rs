@@ -205,8 +205,8 @@ pub(super) fn convert_exact_time(unix_ms: u64) -> Timestamp {
 
 /// Clients print a whole second without its fraction, and `object restore` reads that as the end of the
 /// second. A key's versions are 2 ms apart, so the next millisecond selects the same one.
-pub(super) fn convert_version_date(unix_ms: u64) -> Timestamp {
-    convert_exact_time(unix_ms + u64::from(unix_ms.is_multiple_of(1000)))
+pub(super) fn get_listed_date(unix_ms: u64) -> u64 {
+    unix_ms + u64::from(unix_ms.is_multiple_of(1000))
 }
 
 /// Truncates to seconds, so that listings agree with `Last-Modified` and with conditions.
@@ -228,6 +228,5 @@ pub(super) fn create_owner() -> Option<Owner> {
 
 #[test]
 fn listed_date_of_a_version_always_has_a_fraction() {
-    let dates = [1999, 2000, 2002].map(convert_version_date);
-    assert_eq!(dates, [1999, 2001, 2002].map(convert_exact_time));
+    assert_eq!([1999, 2000, 2002].map(get_listed_date), [1999, 2001, 2002]);
 }

@@ -1,6 +1,6 @@
 //! The conditions of a deletion on an object's ETag, size and date.
 
-use super::attributes::{convert_etag, convert_time, convert_version_date};
+use super::attributes::{convert_etag, convert_exact_time, convert_time, get_listed_date};
 use super::versioning::convert_version_error;
 use crate::error::convert_client_error;
 use coravel_client::{
@@ -36,7 +36,8 @@ impl DeleteConditions {
         let has_date = |time: &Timestamp| {
             let mut dates = dates.into_iter().flatten();
             dates.any(|unix_ms| {
-                *time == convert_time(unix_ms) || *time == convert_version_date(unix_ms)
+                *time == convert_time(unix_ms)
+                    || *time == convert_exact_time(get_listed_date(unix_ms))
             })
         };
         let reason = match self {

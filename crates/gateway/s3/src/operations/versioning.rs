@@ -1,6 +1,6 @@
 //! A bucket's versioning state, version IDs, and ListObjectVersions.
 
-use super::attributes::{convert_version_date, create_owner};
+use super::attributes::{convert_exact_time, create_owner, get_listed_date};
 use super::list::{NameEncoder, create_range, get_next_marker, report_unauthentic_keys};
 use super::{Operations, Reply};
 use crate::error::{IntoS3Result, convert_client_error, create_delete_marker_error};
@@ -113,17 +113,28 @@ pub(super) async fn put_bucket_versioning(
 fn compute_listed_dates(versions: &[ListedVersion]) -> Vec<u64> {
     let histories = versions.chunk_by(|left, right| left.object.key == right.object.key);
     let dates = histories.flat_map(|history| {
-        history.iter().scan(u64::MAX, |min_unix_ms, version| {
-            let written_unix_ms = version.get_written_unix_ms();
-            if !version.is_delete_marker {
-                *min_unix_ms = written_unix_ms.min(*min_unix_ms);
-            } else if written_unix_ms > *min_unix_ms {
-                return Some(min_unix_ms.saturating_sub(1));
-            }
-            Some(written_unix_ms)
-        })
+        let writes = history.iter();
+        compute_key_dates(
+            writes.map(|version| (version.get_written_unix_ms(), version.is_delete_marker)),
+        )
     });
     dates.collect()
+}
+
+/// `writes` has the date of each version of one key, the latest first, and whether it is a delete marker.
+fn compute_key_dates(writes: impl Iterator<Item = (u64, bool)>) -> impl Iterator<Item = u64> {
+    writes.scan(
+        u64::MAX,
+        |min_unix_ms, (written_unix_ms, is_delete_marker)| {
+            let unix_ms = get_listed_date(written_unix_ms);
+            if !is_delete_marker {
+                *min_unix_ms = unix_ms.min(*min_unix_ms);
+            } else if unix_ms > *min_unix_ms {
+                return Some(min_unix_ms.saturating_sub(1));
+            }
+            Some(unix_ms)
+        },
+    )
 }
 
 /// A delete marker becomes a version without a size, which `rename_delete_markers` corrects.
@@ -131,7 +142,7 @@ fn convert_version(version: ListedVersion, unix_ms: u64, encoder: NameEncoder) -
     let shared_fields = ObjectVersion {
         version_id: Some(version.name.to_string()),
         is_latest: Some(version.is_latest),
-        last_modified: Some(convert_version_date(unix_ms)),
+        last_modified: Some(convert_exact_time(unix_ms)),
         owner: create_owner(),
         ..Default::default()
     };
@@ -212,4 +223,14 @@ pub(super) async fn list_object_versions(
         encoding_type: input.encoding_type,
         request_charged: None,
     }))
+}
+
+#[test]
+fn undone_marker_is_listed_before_the_restored_version_at_every_millisecond() {
+    for written_unix_ms in 1998..2004 {
+        let writes = [(written_unix_ms, false), (5000, true)];
+        let dates = Vec::from_iter(compute_key_dates(writes.into_iter()));
+        let listed_unix_ms = get_listed_date(written_unix_ms);
+        assert_eq!(dates, [listed_unix_ms, listed_unix_ms - 1]);
+    }
 }
