@@ -109,6 +109,17 @@ def test_rclone_selects_a_version_that_a_restore_has_undone(s3, versioned_bucket
     assert download_files("--s3-version-at", damaged_time) == {"k": b"damaged"}
 
 
+@pytest.mark.xfail(reason="known issue", raises=AssertionError, strict=True)
+def test_listing_has_a_version_that_is_restored_between_its_pages(s3, versioned_bucket, restore_bucket):
+    version_ids = [put_version(s3, versioned_bucket, "k") for _ in range(3)]
+    first_date = s3.list_object_versions(Bucket=versioned_bucket)["Versions"][-1]["LastModified"]
+    listed_ids = []
+    for page in s3.get_paginator("list_object_versions").paginate(Bucket=versioned_bucket, MaxKeys=2):
+        listed_ids += [version["VersionId"] for version in page.get("Versions", [])]
+        restore_bucket(first_date.isoformat(timespec="milliseconds"))
+    assert set(listed_ids) == set(version_ids)
+
+
 def wait_for_later_second(date):
     wait_until(lambda: datetime.now(UTC) > date + timedelta(seconds=1.3), "the next second")
 

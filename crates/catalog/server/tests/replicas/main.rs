@@ -16,6 +16,7 @@ mod first_scrub;
 mod identity;
 mod leaders;
 mod limits;
+mod lost_maps;
 mod lost_writes;
 mod placement_restore;
 mod proxy;
