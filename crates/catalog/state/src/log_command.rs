@@ -206,6 +206,9 @@ pub enum InternalCommand {
         gateway: GatewayId,
         #[n(1)]
         branch: BranchId,
+        /// The gateway's record is new, so it confirms no lease that was open at an earlier restart.
+        #[n(2)]
+        has_new_record: Option<bool>,
     },
     /// From `FeatureLevel::GUARDED_ERASURE`. An administrator has confirmed a replica's disk, which
     /// restarts the catalog without a new restart epoch.

@@ -25,6 +25,9 @@ pub(crate) struct UnconfirmedRestart {
     pub index: CommitIndex,
     #[n(1)]
     pub gateway: GatewayId,
+    /// The gateway has since reported from a new record, which lacks the lease's acknowledgements.
+    #[n(2)]
+    pub is_unconfirmable: bool,
 }
 
 impl Tables {

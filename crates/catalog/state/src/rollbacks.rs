@@ -8,6 +8,7 @@ use crate::error::{StateError, StateResult};
 use crate::keys::Key;
 use crate::machine::StateMachine;
 use crate::records::{Header, LeaseNumber, LeaseRecord, LeaseRow};
+use crate::restarts::UnconfirmedRestarts;
 use crate::tables::{LEASES, MARKERS, META, OPEN_LEASES, Table, Tables};
 use crate::validation::check_not_revoked;
 use crate::view::CachedState;
@@ -48,6 +49,8 @@ pub struct UnclosedLease {
     pub expired_unix_ms: Option<u64>,
     /// The last election that may have lost its commits, if only its gateway can tell.
     pub unconfirmed_election: Option<CommitIndex>,
+    /// No report can confirm that election, because the gateway has lost its record.
+    pub is_unconfirmable: bool,
 }
 
 pub(crate) fn records_confirmations(state: &CachedState) -> bool {
@@ -58,6 +61,7 @@ pub(crate) fn records_confirmations(state: &CachedState) -> bool {
 struct ElectionHistory {
     branches: Branches,
     confirmations: GatewayIndexes,
+    restarts: UnconfirmedRestarts,
     counts_unlisted_branches: bool,
 }
 
@@ -66,6 +70,7 @@ impl ElectionHistory {
         Ok(Self {
             branches: tables.read_branches()?,
             confirmations: tables.read_gateway_indexes(CONFIRMATIONS_ROW)?,
+            restarts: tables.read_unconfirmed_restarts()?,
             counts_unlisted_branches: records_confirmations(state),
         })
     }
@@ -84,6 +89,21 @@ impl ElectionHistory {
             && self.branches.find_branch(indexes.start).is_none();
         let unlisted_index = may_be_unlisted.then_some(indexes.end);
         self.branches.find_last_start(indexes).or(unlisted_index)
+    }
+
+    /// Like `find_unconfirmed`, and counts a restart that no report can confirm for this lease.
+    fn find_unconfirmed_for_lease(
+        &self,
+        gateway: GatewayId,
+        opened_at: CommitIndex,
+        indexes: Range<CommitIndex>,
+    ) -> Option<CommitIndex> {
+        (self.find_unconfirmed(gateway, indexes)).or(self.find_unconfirmable_restart(opened_at))
+    }
+
+    fn find_unconfirmable_restart(&self, opened_at: CommitIndex) -> Option<CommitIndex> {
+        let restart = self.restarts.get(&opened_at)?;
+        restart.is_unconfirmable.then_some(restart.index)
     }
 }
 
@@ -136,7 +156,8 @@ impl Tables {
         };
         let indexes = CommitIndex(number.0)..marker.recorded_at;
         let history = ElectionHistory::read_tables(self, state)?;
-        let election = history.find_unconfirmed(read_lease()?.gateway, indexes);
+        let election =
+            history.find_unconfirmed_for_lease(read_lease()?.gateway, indexes.start, indexes);
         Ok(election.map(|_| PossibleLoss::UnconfirmedElection))
     }
 
@@ -177,12 +198,18 @@ impl Tables {
         for (key, open) in self.list_all_rows(OPEN_LEASES)? {
             // A process that has renewed its lease since an election reports before it closes it.
             let indexes = open.renewed_at..CommitIndex(u64::MAX);
+            let opened_at = CommitIndex(OPEN_LEASES.decode_key(&key, |key| key.read_integer())?);
             leases.push(UnclosedLease {
                 lease: open.lease,
-                opened_at: CommitIndex(OPEN_LEASES.decode_key(&key, |key| key.read_integer())?),
+                opened_at,
                 expired_at: None,
                 expired_unix_ms: None,
-                unconfirmed_election: history.find_unconfirmed(open.lease.gateway, indexes),
+                is_unconfirmable: history.find_unconfirmable_restart(opened_at).is_some(),
+                unconfirmed_election: history.find_unconfirmed_for_lease(
+                    open.lease.gateway,
+                    opened_at,
+                    indexes,
+                ),
             });
         }
         let prefix = Key::for_expired_lease_prefix();
@@ -196,7 +223,12 @@ impl Tables {
                 opened_at,
                 expired_at: Some(marker.recorded_at),
                 expired_unix_ms: marker.recorded_unix_ms,
-                unconfirmed_election: history.find_unconfirmed(lease.gateway, indexes),
+                is_unconfirmable: history.find_unconfirmable_restart(opened_at).is_some(),
+                unconfirmed_election: history.find_unconfirmed_for_lease(
+                    lease.gateway,
+                    opened_at,
+                    indexes,
+                ),
             });
         }
         Ok(leases)

@@ -78,10 +78,14 @@ pub enum CatalogRequest {
     ReportUnreachableLeader(#[n(0)] CatalogHostId),
     /// Leader; gateways only; from `FeatureLevel::STRICT_ORDERING`. The caller's last acknowledged
     /// mutations. One without a branch is a lower bound, and is sent only once its incarnation is
-    /// superseded. From `FeatureLevel::STRICT_RESTORE`, the flag is true if they include those of the
-    /// gateway's earlier runs. Reply: `IncludedPositions`.
+    /// superseded. From `FeatureLevel::STRICT_RESTORE`, the first flag is true if they include those of
+    /// the gateway's record, and the second if that record is new. Reply: `IncludedPositions`.
     #[n(23)]
-    ReportPositions(#[n(0)] Vec<BranchPosition>, #[n(1)] Option<bool>),
+    ReportPositions(
+        #[n(0)] Vec<BranchPosition>,
+        #[n(1)] Option<bool>,
+        #[n(2)] Option<bool>,
+    ),
     /// A follower of this leader, which the caller cannot reach. Reply: `()`. The messages that
     /// follow are the bytes of a connection to the leader. Releases before 0.6.0 refuse it.
     #[n(24)]

@@ -53,6 +53,8 @@ pub struct Acknowledgements {
     /// The `version` that is durable. `None` if there is no record, or its fsync is stalled.
     synced_version: watch::Sender<Option<u64>>,
     has_record: AtomicBool,
+    /// The record had no position when it was opened, and no leader has been told.
+    pub(crate) is_record_new: AtomicBool,
     is_settlement_deferred: AtomicBool,
 }
 
@@ -158,6 +160,8 @@ impl Acknowledgements {
             [] => Vec::new(),
             payload => decode_value(payload).map_err(io::Error::other)?,
         };
+        self.is_record_new
+            .store(positions.is_empty(), Ordering::Release);
         self.add_earlier_positions(positions);
         self.has_record.store(true, Ordering::Release);
         let version = Some(self.list.borrow().version);

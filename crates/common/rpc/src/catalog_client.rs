@@ -271,9 +271,13 @@ impl CatalogClient {
     pub(crate) async fn report_positions(&self, is_complete: bool) -> Result<(), CatalogError> {
         let positions = self.list_reportable_positions();
         if is_complete || !positions.is_empty() {
-            let request = CatalogRequest::ReportPositions(positions, is_complete.then_some(true));
+            let is_record_new = &self.acknowledgements.is_record_new;
+            let is_new = is_complete && is_record_new.load(Relaxed);
+            let [complete_flag, new_flag] = [is_complete, is_new].map(|flag| flag.then_some(true));
+            let request = CatalogRequest::ReportPositions(positions, complete_flag, new_flag);
             let (IncludedPositions(included), _) =
                 self.send_idempotent(Route::Leader, &request).await?;
+            is_record_new.fetch_and(!is_new, Relaxed);
             self.acknowledgements
                 .remove_implied_positions(&included.unwrap_or_default());
         }
@@ -293,7 +297,7 @@ impl CatalogClient {
             return Ok(());
         }
         // A rollback may have preceded the settlement.
-        let request = CatalogRequest::ReportPositions(positions.clone(), None);
+        let request = CatalogRequest::ReportPositions(positions.clone(), None, None);
         let (IncludedPositions(included), _) =
             self.send_idempotent(Route::Leader, &request).await?;
         if included.unwrap_or_default() == positions {

@@ -160,7 +160,7 @@ impl Monitor {
             // An open lease is no report: a command-line tool has the gateway's identity, not its record.
             if unclosed.unconfirmed_election.is_some()
                 && unclosed.opened_at >= view.state.header.incarnation_started_at
-                && !self.checked_gateways.contains(&gateway)
+                && (unclosed.is_unconfirmable || !self.checked_gateways.contains(&gateway))
             {
                 continue;
             }

@@ -60,6 +60,7 @@ pub async fn check_positions(
     gateway: GatewayId,
     mut positions: Vec<BranchPosition>,
     is_complete: bool,
+    has_new_record: Option<bool>,
 ) -> Result<IncludedPositions, CatalogFailure> {
     let leadership = get_leadership(replica)?;
     let reports = &leadership.position_reports;
@@ -93,7 +94,11 @@ pub async fn check_positions(
         let is_awaited = run_blocking(move || state.awaits_confirmation(gateway)).await;
         if is_awaited.map_err(|error| replica.stop_with_error(error))? {
             let branch = history.branches.get_last_branch().id;
-            let commands = vec![InternalCommand::ConfirmHistory { gateway, branch }];
+            let commands = vec![InternalCommand::ConfirmHistory {
+                gateway,
+                branch,
+                has_new_record,
+            }];
             run_internal_commands(replica, leadership.clock, commands)
                 .await
                 .map(drop)?;

@@ -142,12 +142,18 @@ impl ApplyTransaction {
         &mut self,
         gateway: GatewayId,
         branch: BranchId,
+        has_new_record: bool,
     ) -> RequestResult<()> {
         self.require_feature_level(CONFIRMATION_LEVEL)?;
+        if has_new_record {
+            self.mark_restarts_unconfirmable(gateway)?;
+        }
         if branch != self.state.branch {
             return Ok(());
         }
-        self.confirm_restarts(|_, restart| restart.gateway == gateway)?;
+        self.confirm_restarts(|_, restart| {
+            restart.gateway == gateway && !restart.is_unconfirmable
+        })?;
         let mut confirmations = self.tables.read_gateway_indexes(CONFIRMATIONS_ROW)?;
         confirmations.insert(gateway, self.get_index());
         let key = Key::from_integer(CONFIRMATIONS_ROW.1);
@@ -162,7 +168,7 @@ impl ApplyTransaction {
         restored_unix_ms: u64,
     ) -> RequestResult<()> {
         self.record_restore(restored_unix_ms)?;
-        self.start_lost_period()?;
+        self.start_lost_period(self.get_index())?;
         if self.get_rules().stores_restore_time {
             self.state.header.restored_unix_ms = Some(restored_unix_ms);
         }

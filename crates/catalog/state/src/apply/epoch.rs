@@ -5,9 +5,11 @@ use crate::branches::MAX_BRANCH_COUNT;
 use crate::epoch_record::{EPOCH_ROW, EpochRecord};
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
-use crate::restarts::{LAST_DATES_ROW, UNCONFIRMED_RESTARTS_ROW, UnconfirmedRestart};
+use crate::restarts::{
+    LAST_DATES_ROW, UNCONFIRMED_RESTARTS_ROW, UnconfirmedRestart, UnconfirmedRestarts,
+};
 use coravel_protocol::command::Refusal;
-use coravel_types::{CommitIndex, FeatureLevel};
+use coravel_types::{CommitIndex, FeatureLevel, GatewayId};
 use std::sync::Arc;
 
 impl ApplyTransaction {
@@ -30,7 +32,7 @@ impl ApplyTransaction {
         if !self.get_rules().records_shared_seconds {
             return Ok(());
         }
-        self.start_lost_period()?;
+        self.start_lost_period(self.get_index())?;
         // A command-line tool opens leases too, but only a registered gateway reports.
         let gateways = self.tables.list_gateways(&self.state.map)?;
         let mut restarts = self.tables.read_unconfirmed_restarts()?;
@@ -40,24 +42,50 @@ impl ApplyTransaction {
                 && unclosed.unconfirmed_election.is_some()
                 && gateways.contains(&gateway)
             {
-                let index = self.get_index();
-                restarts.insert(unclosed.opened_at, UnconfirmedRestart { index, gateway });
+                let earlier = restarts.get(&unclosed.opened_at);
+                let restart = UnconfirmedRestart {
+                    index: self.get_index(),
+                    gateway,
+                    is_unconfirmable: earlier.is_some_and(|restart| restart.is_unconfirmable),
+                };
+                restarts.insert(unclosed.opened_at, restart);
             }
         }
-        let (table, key) = UNCONFIRMED_RESTARTS_ROW;
-        self.tables
-            .insert(table, &Key::from_integer(key), &restarts)
+        self.store_restarts(&restarts)
     }
 
-    /// Call it at a restore and at a restart. The next mutation ends the period.
-    pub(super) fn start_lost_period(&mut self) -> StateResult<()> {
+    fn store_restarts(&mut self, restarts: &UnconfirmedRestarts) -> StateResult<()> {
+        let (table, key) = UNCONFIRMED_RESTARTS_ROW;
+        self.tables.insert(table, &Key::from_integer(key), restarts)
+    }
+
+    pub(super) fn mark_restarts_unconfirmable(&mut self, gateway: GatewayId) -> StateResult<()> {
+        let mut restarts = self.tables.read_unconfirmed_restarts()?;
+        for restart in restarts.values_mut() {
+            restart.is_unconfirmable |= restart.gateway == gateway;
+        }
+        self.store_restarts(&restarts)
+    }
+
+    /// Call it when a lost head raises the feature level. The restore ran at the level of its backup,
+    /// which may have no lost periods.
+    pub(super) fn ensure_lost_period_of_restore(&mut self) -> StateResult<()> {
+        let index = self.state.header.incarnation_started_at;
+        if self.tables.read_last_dates()?.contains_key(&index) {
+            return Ok(());
+        }
+        self.start_lost_period(index)
+    }
+
+    /// `index` is that of a restore or a restart. The next mutation ends the period.
+    pub(super) fn start_lost_period(&mut self, index: CommitIndex) -> StateResult<()> {
         if !self.get_rules().records_shared_seconds {
             return Ok(());
         }
         self.mark_undated_loss();
         let mut dates = self.tables.read_last_dates()?;
         let unix_ms = self.state.header.last_date_unix_ms.unwrap_or(0);
-        dates.insert(self.get_index(), unix_ms);
+        dates.insert(index, unix_ms);
         if dates.len() > MAX_BRANCH_COUNT {
             dates.pop_first();
         }
@@ -75,8 +103,6 @@ impl ApplyTransaction {
         if restarts.extract_if(.., is_confirmed).count() == 0 {
             return Ok(());
         }
-        let (table, key) = UNCONFIRMED_RESTARTS_ROW;
-        self.tables
-            .insert(table, &Key::from_integer(key), &restarts)
+        self.store_restarts(&restarts)
     }
 }

@@ -362,9 +362,11 @@ impl ApplyTransaction {
             InternalCommand::SetEpochRecord(record) => self.set_epoch_record(record),
             InternalCommand::RecordRollback(gateway) => self.record_rollback(*gateway),
             InternalCommand::RecordRestart => Ok(self.record_restart()?),
-            InternalCommand::ConfirmHistory { gateway, branch } => {
-                self.confirm_history(*gateway, *branch)
-            }
+            InternalCommand::ConfirmHistory {
+                gateway,
+                branch,
+                has_new_record,
+            } => self.confirm_history(*gateway, *branch, *has_new_record == Some(true)),
             InternalCommand::SetCatalogAddresses(addresses) => self.update_map(|map| {
                 map.membership.catalog_addresses = addresses.clone();
                 Ok(())
@@ -401,7 +403,10 @@ impl ApplyTransaction {
                 self.continue_erasures(*through_unix_ms)
             }
             InternalCommand::ChangeMap(change) => self.change_map(change),
-            InternalCommand::AdoptLockDigests(digests) => self.adopt_lock_digests(Some(**digests)),
+            InternalCommand::AdoptLockDigests(digests) => {
+                self.adopt_lock_digests(Some(**digests))?;
+                Ok(self.ensure_lost_period_of_restore()?)
+            }
             InternalCommand::AssumeLostLocks => self.adopt_lock_digests(None),
             InternalCommand::AdoptMap(change) => self.adopt_map(change),
             InternalCommand::RecordEvents(events) => self.record_events(events),

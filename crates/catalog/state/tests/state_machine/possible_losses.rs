@@ -54,6 +54,7 @@ fn confirm_history(harness: &Harness, branch: u64) {
     let command = InternalCommand::ConfirmHistory {
         gateway: STOPPED_GATEWAY,
         branch: BranchId(branch),
+        has_new_record: None,
     };
     harness.apply_internal(command).unwrap();
 }

@@ -4,13 +4,15 @@ use crate::fixture::*;
 use crate::harness::*;
 use crate::version_harness::*;
 use bytes::Bytes;
+use coravel_catalog_controller::{Monitor, MonitorConfig};
 use coravel_catalog_state::{EpochRecord, InternalCommand};
 use coravel_protocol::command::{Command, Operation};
 use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::lifecycle::build_rules_setting_name;
-use coravel_protocol::query::{ListKeyPeriods, ListLifecycles, ListRemovals};
+use coravel_protocol::query::{ListKeyPeriods, ListLifecycles, ListRemovals, Verdict};
 use coravel_protocol::versions::BucketChange;
 use coravel_types::*;
+use std::time::{Duration, Instant};
 
 const WRITER: GatewayId = GatewayId {
     index: GATEWAY.index + 1,
@@ -54,8 +56,15 @@ fn start_epoch(catalog: &VersionHarness, restart_epoch: u32) {
 }
 
 fn confirm_history(catalog: &VersionHarness) {
-    let (gateway, branch) = (WRITER, BRANCH);
-    let command = InternalCommand::ConfirmHistory { gateway, branch };
+    report_positions(catalog, None);
+}
+
+fn report_positions(catalog: &VersionHarness, has_new_record: Option<bool>) {
+    let command = InternalCommand::ConfirmHistory {
+        gateway: WRITER,
+        branch: BRANCH,
+        has_new_record,
+    };
     catalog.harness.apply_internal(command).unwrap();
 }
 
@@ -198,4 +207,75 @@ fn closure_of_a_lease_confirms_no_other_lease_of_its_gateway() {
         catalog.harness.apply_client(caller, closure).unwrap();
     }
     assert!(!is_ambiguous());
+}
+
+#[test]
+fn new_record_confirms_no_lease_that_was_open_at_a_restart() {
+    for (restart_epoch, has_new_record, expected) in [
+        (1, Some(true), Verdict::Unknown),
+        (1, None, Verdict::Dead),
+        (0, Some(true), Verdict::Dead),
+    ] {
+        let mut catalog = start_catalog();
+        let mut writer = catalog.harness.catalog.open_lease(WRITER);
+        let object = writer.build_manifest(&catalog.harness.machine.get_map(), &[0], 1000);
+        let segment = get_first_segment(&object);
+        start_epoch(&catalog, restart_epoch);
+        report_positions(&catalog, has_new_record);
+        // Neither a later restart nor a later report makes the record older.
+        start_epoch(&catalog, 2 * restart_epoch);
+        confirm_history(&catalog);
+        let index = catalog.harness.machine.get_position().index;
+        let expiry = InternalCommand::ExpireLeases(vec![(segment.lease, index)]);
+        catalog.harness.apply_internal(expiry).unwrap();
+        let (config, now) = (MonitorConfig::default(), Instant::now());
+        catalog.advance_clocks(config.grace_period.as_millis() as u64);
+        let (harness, machine) = (&catalog.harness, &catalog.harness.machine);
+        let mut monitor = Monitor::new(config, machine, now).unwrap();
+        monitor.handle_position_check(machine, WRITER).unwrap();
+        for time in [now, now + Duration::from_secs(86_400)] {
+            for command in monitor
+                .poll_commands(machine, time, harness.unix_ms)
+                .unwrap()
+            {
+                harness.apply_internal(command).unwrap();
+            }
+        }
+        catalog.check_verdicts(&[segment], expected);
+        if expected == Verdict::Dead {
+            continue;
+        }
+
+        catalog.harness.writer = catalog.harness.catalog.open_lease(GATEWAY);
+        let erasure = catalog.submit_request(&[segment]);
+        catalog.approve_request(Identity::Admin, erasure).unwrap();
+        catalog.run_cleanup(0);
+        catalog.harness.rotate_lease();
+        catalog.run_cleanup(30 * DAY_MS);
+        catalog.check_verdicts(&[segment], Verdict::Dead);
+    }
+}
+
+#[test]
+fn restore_of_an_unfinalized_backup_has_a_lost_period_once_its_level_is_raised() {
+    let mut catalog = VersionHarness::with_level(FeatureRange::SERVED.min);
+    catalog.set_versioning(true).unwrap();
+    catalog.put_version("old");
+    let start_unix_ms = catalog.date_unix_ms;
+    catalog.advance_clocks(5000);
+    let backup = catalog.harness.export_snapshot();
+    catalog.harness.restore_backup(&backup, 98);
+    catalog.harness.writer = catalog.harness.catalog.open_lease(GATEWAY);
+    for command in [
+        InternalCommand::RaiseFeatureLevel(FeatureLevel::GUARDED_ERASURE),
+        InternalCommand::AdoptLockDigests(Box::default()),
+    ] {
+        catalog.harness.apply_internal(command).unwrap();
+    }
+    catalog.put_version("new");
+    let end_unix_ms = catalog.date_unix_ms;
+    let periods = [start_unix_ms, start_unix_ms + 1, end_unix_ms]
+        .map(|date| find_lost_period(&catalog, date));
+    let expected = [None, Some((start_unix_ms, Some(end_unix_ms))), None];
+    assert_eq!(periods, expected);
 }
