@@ -59,6 +59,15 @@ At first that setting had about 150 bytes per bucket, and exceeded 1 MiB at 8,00
 | Alternate between all due buckets after each page | Many large sealed buckets would compete for the memory of their indexes |
 | **Turns of 10 s for each changed bucket, and one for all daily scans** | Chosen |
 
+A turn ended only between pages, so a listing that waited for an index stopped every rule, and a failed scan paused the scheduler for a minute (bug 1740). These options were judged on paper.
+
+| Option | Verdict |
+|---|---|
+| Cancel the listing at the end of the turn | Each waiting bucket wastes a turn, and an unfinished one takes all turns of the daily scans |
+| Cancel it after 1 s | A page that always needs longer, as on a slow link, is never read |
+| Skip a bucket without an index | The background builds one index at a time, so a small sealed bucket would wait for a large one |
+| **List in a task, and go on to the next bucket after 1 s** | Chosen. Several indexes can then be built at once. Each stores its buffer after 5 s or at 64 MiB, so their sum follows the rate of the scans |
+
 The setting has a new name, because a gateway of 0.9.0 would take the new form for empty, ignore its lease and overwrite it. Both releases scan until the upgrade ends.
 It is sealed under the active key, not the first: a cursor is a plain key, which a keyring from before a rotation must not open.
 

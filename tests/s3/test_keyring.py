@@ -12,8 +12,9 @@ from pathlib import Path
 import pytest
 
 from cluster import BINARY, expect_error, is_listening, run_command, start_cluster, wait_until
+from lifecycle_rules import put_rules
 from raw_client import RawClient, read_response
-from samples import check_object
+from samples import check_object, list_versions, set_versioning
 
 CORS_RULES = [{"AllowedMethods": ["GET"], "AllowedOrigins": ["*"]}]
 
@@ -93,6 +94,24 @@ def test_access_keys_and_cors_rules_survive_the_loss_of_the_sealing_key(cluster,
     survivor = cluster.create_client(1, key)
     check_object(survivor, bucket, "k", b"under the first key")
     assert survivor.get_bucket_cors(Bucket=bucket)["CORSRules"] == CORS_RULES
+
+
+def test_bucket_with_a_lost_name_key_delays_no_other_lifecycle_rule(cluster, s3, bucket):
+    """The scheduler polls every 10 s, and retries a failed scan after 60 s."""
+    rule, survivor = {"Expiration": {"ExpiredObjectDeleteMarker": True}}, cluster.create_client(1)
+    set_versioning(s3, bucket)
+    s3.delete_object(Bucket=bucket, Key="k")
+    lost_id = rotate_key(cluster, 0)
+    s3.create_bucket(Bucket="lost", CreateBucketConfiguration={"LocationConstraint": "sealed-names"})
+    wait_for_readiness(cluster, [True, False])
+    cluster.stop_process(cluster.get_gateway(0))
+    rotate_key(cluster, 1)
+    accept_loss(cluster, 1, lost_id)
+    wait_for_readiness(cluster, [False, True])
+    put_rules(survivor, "lost", rule)
+    wait_until(lambda: cluster.get_metric("coravel_lifecycle_failed_scans_total", 1), "the failed scan", timeout_s=60)
+    put_rules(survivor, bucket, rule)
+    wait_until(lambda: not list_versions(survivor, bucket, "DeleteMarkers"), "the expiry", timeout_s=55)
 
 
 def test_running_gateway_seals_nothing_with_a_key_that_is_declared_lost(cluster, bucket):

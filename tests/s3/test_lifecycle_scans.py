@@ -1,10 +1,12 @@
-"""Lifecycle rules beside many delete markers, many buckets, or a long scan."""
+"""Lifecycle rules beside many delete markers, many buckets, or a long or blocked scan."""
 
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import start_cluster, wait_until
 from lifecycle_rules import AFTER_ONE_DAY, SHORT_DAYS, put_rules, sum_metric, wait_for_absence
-from samples import list_versions, put_version, set_versioning
+from samples import list_keys, list_versions, put_version, set_versioning
+from test_sealed_names import block_index_file, create_bucket
 
 RETAIN_ONE_VERSION = {"NoncurrentVersionExpiration": {"NoncurrentDays": 1, "NewerNoncurrentVersions": 1}}
 
@@ -51,6 +53,26 @@ def test_changed_rules_apply_during_another_scan():
         put_rules(s3, bucket, {"Expiration": {"ExpiredObjectDeleteMarker": True}})
         wait_until(lambda: not list_versions(s3, bucket, "DeleteMarkers"), "the expiry", timeout_s=120)
         assert sum_metric(cluster, "scanned_entries_total") < marker_count
+
+
+def test_rules_apply_while_other_buckets_wait_for_their_indexes():
+    with start_cluster("--gateways", 1, *SHORT_DAYS) as cluster:
+        s3, gateway = cluster.create_client(), cluster.get_gateway()
+        sealed_buckets, bucket = [create_bucket(s3), create_bucket(s3)], create_bucket(s3, "plain-names")
+        for name in sealed_buckets:
+            s3.put_object(Bucket=name, Key="k")
+            assert list_keys(s3, name) == ["k"]
+        cluster.stop_process(gateway, signal.SIGTERM)
+        with block_index_file(cluster):
+            cluster.start_process(gateway)
+            s3 = cluster.create_client()
+            for name in [*sealed_buckets, bucket]:
+                put_rules(s3, name, AFTER_ONE_DAY)
+            s3.put_object(Bucket=bucket, Key="k")
+            wait_for_absence(s3, bucket, "k")
+            assert all(s3.head_object(Bucket=name, Key="k") for name in sealed_buckets)
+        for name in sealed_buckets:
+            wait_for_absence(s3, name, "k")
 
 
 def test_rules_apply_with_thousands_of_buckets():

@@ -6,16 +6,28 @@ use super::rules::{Candidate, Rule, RuleDocument};
 use crate::audit::AuditLog;
 use crate::{AuditedAction, GatewayError};
 use coravel_client::{
-    Client, ClientError, DeletionOutcome, Expiry, ExpiryTarget, ListRange, ListedVersion,
-    MAX_RETAINED_VERSION_COUNT, VersionName,
+    Client, ClientError, DeletionOutcome, Expiry, ExpiryTarget, ListPage, ListRange, ListedVersion,
+    MAX_RETAINED_VERSION_COUNT, UploadInfo, VersionName,
 };
 use coravel_types::{CommitIndex, UploadId};
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
 const VERSION_PAGE_SIZE: u16 = 1000;
 /// The abort of an upload can remove 10,000 rows.
 const UPLOAD_PAGE_SIZE: u16 = 16;
+/// A longer listing, as while a sealed bucket's index is built, continues beside the other scans.
+const LISTING_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+enum Page {
+    Uploads(ListPage<UploadInfo>),
+    Versions(ListPage<ListedVersion>),
+}
+
+type Listing = AbortOnDropHandle<Result<Page, ClientError>>;
 
 /// What the scans of a gateway share.
 pub(super) struct ScanContext {
@@ -40,6 +52,9 @@ pub(super) struct BucketScan<'a> {
     last_version: Option<(String, VersionName)>,
     /// The newest noncurrent versions of the key of `last_version` that have been listed and kept.
     retained_versions: Vec<VersionName>,
+    /// The listing of the next page, if it has exceeded `LISTING_WAIT_TIMEOUT`. Its result may
+    /// become outdated, because the catalog checks the conditions of each expiry.
+    slow_listing: Option<Listing>,
 }
 
 /// Returns the last of `keys` that is followed by another key.
@@ -79,6 +94,7 @@ impl<'a> BucketScan<'a> {
             last_upload: None,
             last_version: None,
             retained_versions: Vec::new(),
+            slow_listing: None,
         }
     }
 
@@ -91,37 +107,75 @@ impl<'a> BucketScan<'a> {
         (!self.version_prefixes.is_empty()).then_some(cursor)
     }
 
+    /// Returns whether the listing of the next page is still running.
+    pub fn is_waiting(&self) -> bool {
+        let listing = self.slow_listing.as_ref();
+        listing.is_some_and(|listing| !listing.is_finished())
+    }
+
     /// Expires what is due at `date_unix_ms` on the next page, and returns the number of its entries.
-    pub async fn scan_page(&mut self, date_unix_ms: u64) -> Result<usize, GatewayError> {
-        let entry_count = match (self.upload_prefixes.front(), self.version_prefixes.front()) {
-            (Some(prefix), _) => self.scan_uploads(prefix.clone(), date_unix_ms).await?,
-            (None, Some(prefix)) => self.scan_versions(prefix.clone(), date_unix_ms).await?,
-            (None, None) => 0,
+    /// Returns `None` while that page is being listed.
+    pub async fn scan_page(&mut self, date_unix_ms: u64) -> Result<Option<usize>, GatewayError> {
+        if self.is_waiting() {
+            return Ok(None);
+        }
+        let Some(mut listing) = self.slow_listing.take().or_else(|| self.start_listing()) else {
+            return Ok(Some(0));
+        };
+        let Ok(result) = timeout(LISTING_WAIT_TIMEOUT, &mut listing).await else {
+            self.slow_listing = Some(listing);
+            return Ok(None);
+        };
+        let page = result.map_err(|error| ClientError::CatalogUnavailable {
+            reason: format!("the task of a listing has ended without a result: {error}"),
+        })?;
+        let entry_count = match page? {
+            Page::Uploads(page) => self.scan_uploads(page, date_unix_ms).await?,
+            Page::Versions(page) => self.scan_versions(page, date_unix_ms).await?,
         };
         self.context
             .metrics
             .scanned_entries
             .inc_by(entry_count as u64);
-        Ok(entry_count)
+        Ok(Some(entry_count))
+    }
+
+    /// Returns `None` if no page remains.
+    fn start_listing(&self) -> Option<Listing> {
+        let (client, bucket) = (self.context.client.clone(), self.bucket.clone());
+        let task = if let Some(prefix) = self.upload_prefixes.front() {
+            let (last_key, after_upload) = self.last_upload.clone().unzip();
+            let range = ListRange {
+                prefix: prefix.clone(),
+                delimiter: None,
+                start_after: last_key.or(self.finished_upload_key.clone()),
+                max_count: UPLOAD_PAGE_SIZE,
+            };
+            tokio::spawn(async move {
+                let page = client.list_uploads(&bucket, range, after_upload).await?;
+                Ok(Page::Uploads(page))
+            })
+        } else {
+            let (last_key, after_version) = self.last_version.clone().unzip();
+            let range = ListRange {
+                prefix: self.version_prefixes.front()?.clone(),
+                delimiter: None,
+                start_after: last_key.or(self.finished_version_key.clone()),
+                max_count: VERSION_PAGE_SIZE,
+            };
+            tokio::spawn(async move {
+                let page = client.list_versions(&bucket, range, after_version).await?;
+                Ok(Page::Versions(page))
+            })
+        };
+        Some(AbortOnDropHandle::new(task))
     }
 
     async fn scan_uploads(
         &mut self,
-        prefix: String,
+        page: ListPage<UploadInfo>,
         date_unix_ms: u64,
     ) -> Result<usize, GatewayError> {
-        let (last_key, after_upload) = self.last_upload.take().unzip();
-        let range = ListRange {
-            prefix,
-            delimiter: None,
-            start_after: last_key.or(self.finished_upload_key.clone()),
-            max_count: UPLOAD_PAGE_SIZE,
-        };
-        let page = self
-            .context
-            .client
-            .list_uploads(&self.bucket, range, after_upload)
-            .await?;
         let expiries = page.entries.iter().filter_map(|upload| {
             self.find_due_expiry(date_unix_ms, |rule| {
                 rule.plan_upload_expiry(upload, self.context.day_ms)
@@ -139,21 +193,10 @@ impl<'a> BucketScan<'a> {
 
     async fn scan_versions(
         &mut self,
-        prefix: String,
+        page: ListPage<ListedVersion>,
         date_unix_ms: u64,
     ) -> Result<usize, GatewayError> {
-        let (last_key, after_version) = self.last_version.take().unzip();
-        let range = ListRange {
-            prefix,
-            delimiter: None,
-            start_after: last_key.clone().or(self.finished_version_key.clone()),
-            max_count: VERSION_PAGE_SIZE,
-        };
-        let page = self
-            .context
-            .client
-            .list_versions(&self.bucket, range, after_version)
-            .await?;
+        let last_key = self.last_version.take().map(|(key, _)| key);
         let (mut previous_key, mut expiries) = (last_key.as_ref(), Vec::new());
         let mut needs_names = true;
         for (index, version) in page.entries.iter().enumerate() {

@@ -12,7 +12,7 @@ use coravel_client::{Client, ClientError, Refusal};
 use coravel_runtime::read_wall_clock_ms;
 use coravel_service::{ProblemKind, Readiness, ServiceContext};
 use coravel_types::CommitIndex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -46,9 +46,21 @@ struct RunningScan<'a> {
 #[derive(Default)]
 struct Session<'a> {
     running_scans: BTreeMap<CommitIndex, RunningScan<'a>>,
-    retry_times: BTreeMap<CommitIndex, Instant>,
     /// The last turn of the first scan of some rules, or for `None` that of the periodic scans.
     turn_times: BTreeMap<Option<CommitIndex>, Instant>,
+}
+
+/// By the revision of their rules, when failed scans may run again. It outlasts the lease.
+type RetryTimes = BTreeMap<CommitIndex, Instant>;
+
+impl Session<'_> {
+    /// Returns once a running scan can continue, or at `deadline`.
+    async fn wait_for_listing(&self, deadline: Instant) {
+        let scans = || self.running_scans.values();
+        while Instant::now() < deadline && scans().all(|running| running.scan.is_waiting()) {
+            sleep(MIN_POLL_INTERVAL).await;
+        }
+    }
 }
 
 /// Whether `error` means that the rules, the bucket or the lease have changed during a scan.
@@ -117,15 +129,11 @@ impl Scheduler {
             }
         };
         let scan_loop = async {
+            let mut retry_times = RetryTimes::new();
             loop {
                 sleep(self.poll_interval).await;
-                let failure_count = self.context.metrics.failed_scans.get();
-                if let Err(error) = self.run_due_scans().await {
-                    self.report_failure(&error);
-                }
-                // Each attempt can add a page of keys to the audit log.
-                if self.context.metrics.failed_scans.get() > failure_count {
-                    sleep(self.poll_interval * POLL_COUNT_PER_LEASE).await;
+                if let Err(error) = self.run_due_scans(&mut retry_times).await {
+                    sleep(self.report_failure(&error)).await;
                 }
             }
         };
@@ -151,11 +159,14 @@ impl Scheduler {
             .set_problem(ProblemKind::Lifecycle, paused.or(unreadable));
     }
 
-    fn report_failure(&self, error: &GatewayError) {
-        if !is_superseded(error) {
-            self.context.metrics.failed_scans.inc();
-            tracing::warn!(%error, "cannot apply lifecycle rules; retrying");
+    /// Returns the delay of the retry. Each attempt can add a page of keys to the audit log.
+    fn report_failure(&self, error: &GatewayError) -> Duration {
+        if is_superseded(error) {
+            return Duration::ZERO;
         }
+        self.context.metrics.failed_scans.inc();
+        tracing::warn!(%error, "cannot apply lifecycle rules; retrying");
+        self.poll_interval * POLL_COUNT_PER_LEASE
     }
 
     fn get_lease_duration(&self) -> Duration {
@@ -163,8 +174,9 @@ impl Scheduler {
     }
 
     /// Plans again at each renewal of the lease. Each first scan of changed rules takes turns with the
-    /// others, and with the periodic scans as a whole, so no large bucket delays a change.
-    async fn run_due_scans(&self) -> Result<(), GatewayError> {
+    /// others, and with the periodic scans as a whole, so no large bucket delays a change. A scan
+    /// that waits for a listing or has failed is skipped.
+    async fn run_due_scans(&self, retry_times: &mut RetryTimes) -> Result<(), GatewayError> {
         if self.cache.get_rules().is_empty() {
             return Ok(());
         }
@@ -180,9 +192,17 @@ impl Scheduler {
             })?;
             let (rules, progress) = (self.cache.get_rules(), &mut stored.content);
             progress.retain_rules(&rules);
-            let due = progress.list_due_scans(&rules, date_unix_ms, interval_ms);
-            let is_idle = due.changed.is_empty() && due.periodic.is_empty();
-            if (is_idle && progress.owner != Some(self.owner))
+            let mut due = progress.list_due_scans(&rules, date_unix_ms, interval_ms);
+            retry_times.retain(|_, time| *time > Instant::now());
+            for buckets in [&mut due.changed, &mut due.periodic] {
+                buckets.retain(|&bucket| !retry_times.contains_key(&rules[bucket].revision));
+            }
+            let buckets = due.changed.iter().chain(&due.periodic);
+            let revisions = BTreeSet::from_iter(buckets.map(|&bucket| rules[bucket].revision));
+            session
+                .running_scans
+                .retain(|revision, _| revisions.contains(revision));
+            if (revisions.is_empty() && progress.owner != Some(self.owner))
                 || progress.is_leased_to_other(self.owner, date_unix_ms, lease_ms)
             {
                 return Ok(());
@@ -199,12 +219,19 @@ impl Scheduler {
                 session.turn_times.insert(id, Instant::now());
                 for &bucket in buckets {
                     let (progress, rules) = (&mut stored.content, &rules[bucket]);
-                    self.continue_scan(&mut session, progress, bucket, rules, deadline)
-                        .await;
+                    let scan = self.continue_scan(&mut session, progress, bucket, rules, deadline);
+                    if let Err(error) = scan.await {
+                        let delay = self.report_failure(&error).max(self.poll_interval);
+                        retry_times.insert(rules.revision, Instant::now() + delay);
+                    }
                     if Instant::now() >= deadline {
                         continue 'renewal;
                     }
                 }
+            }
+            if !session.running_scans.is_empty() {
+                session.wait_for_listing(deadline).await;
+                continue;
             }
             stored.content.owner = None;
             stored.store(client).await?;
@@ -212,7 +239,7 @@ impl Scheduler {
         }
     }
 
-    /// Returns when the scan is complete or has failed, or after the page that passes `deadline`.
+    /// Returns when the scan is complete or waits for a listing, or after the page that passes `deadline`.
     async fn continue_scan<'a>(
         &'a self,
         session: &mut Session<'a>,
@@ -220,11 +247,9 @@ impl Scheduler {
         bucket: &str,
         rules: &BucketRules,
         deadline: Instant,
-    ) {
-        let (revision, retry_time) = (rules.revision, session.retry_times.get(&rules.revision));
-        let may_run = retry_time.is_none_or(|&time| time <= Instant::now());
-        let Some(document) = rules.document.clone().filter(|_| may_run) else {
-            return;
+    ) -> Result<(), GatewayError> {
+        let (revision, Some(document)) = (rules.revision, rules.document.clone()) else {
+            return Ok(());
         };
         let mut running = session.running_scans.remove(&revision).unwrap_or_else(|| {
             let (started_unix_ms, cursor) = progress.get_scan_position(revision);
@@ -236,27 +261,23 @@ impl Scheduler {
         loop {
             // An entry must be due on both clocks, so one wrong clock expires nothing early.
             let date_unix_ms = progress.renewed_unix_ms.min(read_wall_clock_ms());
-            match running.scan.scan_page(date_unix_ms).await {
-                Ok(0) => {}
-                Ok(entry_count) => sleep(DELAY_PER_ENTRY * entry_count as u32).await,
-                Err(error) => {
-                    self.report_failure(&error);
-                    let retry_time = Instant::now() + self.get_lease_duration();
-                    session.retry_times.insert(revision, retry_time);
-                    return;
-                }
+            match running.scan.scan_page(date_unix_ms).await? {
+                None => break,
+                Some(0) => {}
+                Some(entry_count) => sleep(DELAY_PER_ENTRY * entry_count as u32).await,
             }
             let cursor = running.scan.get_cursor();
             let is_complete = cursor.is_none();
             progress.record_scan(revision, running.started_unix_ms, cursor);
             if is_complete {
                 self.context.metrics.completed_scans.inc();
-                return;
+                return Ok(());
             }
             if Instant::now() >= deadline {
-                session.running_scans.insert(revision, running);
-                return;
+                break;
             }
         }
+        session.running_scans.insert(revision, running);
+        Ok(())
     }
 }
