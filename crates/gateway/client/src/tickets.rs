@@ -11,7 +11,7 @@ use crate::requester::{build_signature, check_requester, get_arrival_interval, r
 use crate::ticket_times::TicketTimes;
 use crate::{Client, ClientError, Result};
 use coravel_admission::Overloaded;
-use coravel_names::{KeyForm, Translator};
+use coravel_names::{KeyForm, NameError, Translator};
 use coravel_protocol::command::{Mutation, MutationOrder, MutationSignature, Operation, Refusal};
 use coravel_protocol::ticket::{
     FENCE_TOLERANCE, MAX_TICKET_AGE, TicketGrant, TicketOrder, TicketScope, TicketTime,
@@ -48,7 +48,7 @@ pub(crate) struct TicketRequest {
     acquisition: Mutex<Acquisition>,
 }
 
-type AcquisitionResult = Result<(Arc<HeldTicket>, TicketOrder, Option<KeyForm>), CatalogError>;
+type AcquisitionResult = Result<(Arc<HeldTicket>, TicketOrder, Option<KeyForm>), NameError>;
 
 /// A task of its own receives the ticket, so that the requester's work does not move the fence.
 struct Acquisition {

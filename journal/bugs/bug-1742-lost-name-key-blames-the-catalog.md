@@ -1,0 +1,9 @@
+# Bug 1742: a write to a bucket with a lost name key blamed the catalog
+
+**Found by** a model tester (`lost_name_key_delays_other_lifecycle_scans`). A PUT got 503 with "the catalog is unavailable", while reads got the documented 500.
+
+**Cause.** A ticket's request looks up the name key, and converted each of its errors to one of the catalog.
+
+**Fix.** It keeps the error, so writes get 500 too.
+
+**Test.** `test_bucket_with_a_lost_name_key_delays_no_other_lifecycle_rule`.
