@@ -1,6 +1,7 @@
 //! The database that holds the indexes. The catalog has their content, so a failed one is replaced.
 
 use crate::encrypted_file::EncryptedFile;
+use crate::file_operations::FileOperations;
 use crate::index::Indexes;
 use crate::{NameError, Result};
 use arc_swap::ArcSwap;
@@ -14,16 +15,43 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
 
 /// A file that fails this soon after it has replaced another, as on a full disk, is abandoned.
 const MIN_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(3600);
+/// The file is abandoned once one system call lasts this long. A saturated disk stays below it.
+const FILE_OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the threads that a hung disk takes from the process's blocking pool.
+const MAX_JOB_COUNT: usize = 64;
 
 pub(crate) struct IndexDatabase {
     keyring: Arc<ArcSwap<Keyring>>,
     hospital: HospitalId,
+    storage: ArcSwap<Storage>,
+    operation_timeout: Duration,
+}
+
+/// What a job on a hung disk can hold without end. It is then replaced as a whole.
+struct Storage {
     state: Mutex<DatabaseState>,
     /// Whether `state` has indexes. `state` is locked for as long as a file is being opened.
     is_open: AtomicBool,
+    operations: Arc<FileOperations>,
+    job_permits: Arc<Semaphore>,
+}
+
+impl Storage {
+    /// It keeps the indexes in memory until it gets a path.
+    fn new() -> Arc<Self> {
+        Arc::new(Self {
+            state: Mutex::default(),
+            is_open: AtomicBool::default(),
+            operations: Arc::default(),
+            job_permits: Arc::new(Semaphore::new(MAX_JOB_COUNT)),
+        })
+    }
 }
 
 #[derive(Default)]
@@ -36,14 +64,15 @@ struct DatabaseState {
 }
 
 impl DatabaseState {
-    fn discard_file(&mut self, error: &redb::Error) {
+    fn discard_file(&mut self, error: &redb::Error, operations: &FileOperations) {
         self.indexes = None;
         let Some(path) = self.path.take() else {
             return;
         };
         let is_in_use =
             matches!(error, redb::Error::Io(error) if error.kind() == ErrorKind::WouldBlock);
-        let is_removed = !is_in_use && std::fs::remove_file(&path).is_ok();
+        let is_removed =
+            !is_in_use && operations.run_operation(|| std::fs::remove_file(&path).is_ok());
         let previous_time = self.replaced_at.replace(Instant::now());
         if is_removed && previous_time.is_none_or(|time| time.elapsed() > MIN_REPLACEMENT_INTERVAL)
         {
@@ -60,23 +89,24 @@ impl IndexDatabase {
         Self {
             keyring,
             hospital,
-            state: Mutex::default(),
-            is_open: AtomicBool::default(),
+            storage: ArcSwap::new(Storage::new()),
+            operation_timeout: FILE_OPERATION_TIMEOUT,
         }
     }
 
     /// Call before the first job.
     pub fn set_path(&self, path: PathBuf) {
-        self.state.lock().path = Some(path);
+        self.storage.load().state.lock().path = Some(path);
     }
 
     /// Returns whether an earlier process may have left indexes.
     pub fn has_file(&self) -> bool {
-        self.state.lock().path.as_deref().is_some_and(Path::exists)
+        let path = self.storage.load().state.lock().path.clone();
+        path.is_some_and(|path| path.exists())
     }
 
     pub fn is_open(&self) -> bool {
-        self.is_open.load(Relaxed)
+        self.storage.load().is_open.load(Relaxed)
     }
 
     /// Runs `job` on a thread that may block.
@@ -84,49 +114,83 @@ impl IndexDatabase {
         self: &Arc<Self>,
         job: impl FnOnce(&Indexes) -> Result<T, redb::Error> + Send + 'static,
     ) -> Result<T> {
-        let database = self.clone();
-        let result = run_blocking(move || {
-            let indexes = database.open_indexes()?;
-            job(&indexes).inspect_err(|error| {
-                let mut state = database.state.lock();
-                if state
-                    .indexes
-                    .as_ref()
-                    .is_some_and(|current| Arc::ptr_eq(current, &indexes))
-                {
-                    database.is_open.store(false, Relaxed);
-                    state.discard_file(error);
-                }
+        let current_storage = self.storage.load_full();
+        let (database, storage) = (self.clone(), current_storage.clone());
+        let execution = async move {
+            let permit = storage.job_permits.clone().acquire_owned().await;
+            run_blocking(move || {
+                let _permit = permit;
+                let indexes = database.open_indexes(&storage)?;
+                job(&indexes).inspect_err(|error| {
+                    let mut state = storage.state.lock();
+                    if state
+                        .indexes
+                        .as_ref()
+                        .is_some_and(|current| Arc::ptr_eq(current, &indexes))
+                    {
+                        storage.is_open.store(false, Relaxed);
+                        state.discard_file(error, &storage.operations);
+                    }
+                })
             })
-        });
-        let reason = match result.await {
-            Ok(Ok(value)) => return Ok(value),
-            Ok(Err(error)) => error.to_string(),
-            Err(error) => error.to_string(),
+            .await
+        };
+        let reason = tokio::select! {
+            biased;
+            result = execution => match result {
+                Ok(Ok(value)) => return Ok(value),
+                Ok(Err(error)) => error.to_string(),
+                Err(error) => error.to_string(),
+            },
+            () = self.replace_stalled_storage(&current_storage) => "its disk does not respond".into(),
         };
         Err(NameError::IndexFailed { reason })
     }
 
-    fn open_indexes(&self) -> Result<Arc<Indexes>, redb::Error> {
-        let mut state = self.state.lock();
+    /// Waits until an operation on the file of `storage` has timed out, and replaces it by memory.
+    async fn replace_stalled_storage(&self, storage: &Arc<Storage>) {
+        let timeout = self.operation_timeout;
+        while Arc::ptr_eq(&self.storage.load(), storage) {
+            sleep(STALL_CHECK_INTERVAL).await;
+            if storage.operations.is_stalled(timeout) {
+                let previous = self.storage.compare_and_swap(storage, Storage::new());
+                if Arc::ptr_eq(&previous, storage) {
+                    tracing::warn!(
+                        ?timeout,
+                        "the disk does not respond, so the name index is kept in memory until a restart"
+                    );
+                }
+            }
+        }
+    }
+
+    fn open_indexes(&self, storage: &Storage) -> Result<Arc<Indexes>, redb::Error> {
+        let mut state = storage.state.lock();
         loop {
             let indexes = match (&state.indexes, &state.path) {
                 (Some(indexes), _) => return Ok(indexes.clone()),
-                (None, Some(path)) => self.open_file(path),
+                (None, Some(path)) => self.open_file(path, &storage.operations),
                 (None, None) => Ok(Indexes::open(InMemoryBackend::new())?),
             };
             match indexes {
                 Ok(indexes) => {
                     state.indexes = Some(Arc::new(indexes));
-                    self.is_open.store(true, Relaxed);
+                    storage.is_open.store(true, Relaxed);
                 }
-                Err(error) => state.discard_file(&error),
+                Err(error) => state.discard_file(&error, &storage.operations),
             }
         }
     }
 
-    fn open_file(&self, path: &Path) -> Result<Indexes, redb::Error> {
-        let file = EncryptedFile::open(path, &self.keyring.load(), self.hospital);
+    fn open_file(
+        &self,
+        path: &Path,
+        operations: &Arc<FileOperations>,
+    ) -> Result<Indexes, redb::Error> {
+        let keyring = self.keyring.load_full();
+        let file = operations.run_operation(|| {
+            EncryptedFile::open(path, &keyring, self.hospital, operations.clone())
+        });
         Indexes::open(file.map_err(redb::Error::Io)?)
     }
 }
@@ -215,6 +279,39 @@ mod tests {
         let database = open_database(&directory.path().join("absent/index"), &keyring);
         assert!(!create_index(&database).await);
         assert!(create_index(&database).await);
+    }
+
+    #[tokio::test]
+    async fn hung_file_is_replaced_by_memory() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut database = open_database(&directory.path().join("index"), &Keyring::generate());
+        assert!(!create_index(&database).await);
+        Arc::get_mut(&mut database).unwrap().operation_timeout = Duration::ZERO;
+        // The jobs block until `guard` is dropped.
+        let disk = Arc::new(tokio::sync::Mutex::new(()));
+        let (operations, guard) = (
+            database.storage.load().operations.clone(),
+            disk.lock().await,
+        );
+        let jobs = (0..2 * MAX_JOB_COUNT).map(|_| {
+            let (operations, disk) = (operations.clone(), disk.clone());
+            database.run_job(move |_| {
+                operations.run_operation(|| drop(disk.blocking_lock()));
+                Ok(())
+            })
+        });
+        let results = futures::future::join_all(jobs);
+        let results = tokio::time::timeout(Duration::from_secs(60), results)
+            .await
+            .unwrap();
+        assert!(
+            results
+                .iter()
+                .all(|result| matches!(result, Err(NameError::IndexFailed { .. })))
+        );
+        assert!(!create_index(&database).await);
+        assert!(create_index(&database).await);
+        drop(guard);
     }
 
     /// A backup of a running gateway can mix pages of different times, which all pass authentication.

@@ -6,6 +6,7 @@
 //! An older copy of a page passes authentication. redb's checksums detect it when the file is
 //! opened, which reads every page in use. After that, each page must keep its last known nonce.
 
+use crate::file_operations::FileOperations;
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use coravel_segment::{Keyring, open_document, seal_document};
 use coravel_types::HospitalId;
@@ -17,6 +18,7 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::sync::Arc;
 use zeroize::Zeroizing;
 
 const KEY_LABEL: &str = "name index 1";
@@ -30,6 +32,7 @@ type Block = [u8; BLOCK_SIZE];
 #[derive(Debug)]
 pub(crate) struct EncryptedFile {
     file: File,
+    operations: Arc<FileOperations>,
     key: LessSafeKey,
     /// By page index, from the last write or else the first read. They take 0.2% of the file's size.
     nonce_prefixes: Mutex<Vec<Option<NonZeroU64>>>,
@@ -63,7 +66,12 @@ fn split_pages(
 
 impl EncryptedFile {
     /// Locks the file until this is dropped. An empty file gets a new key.
-    pub fn open(path: &Path, keyring: &Keyring, hospital: HospitalId) -> io::Result<Self> {
+    pub fn open(
+        path: &Path,
+        keyring: &Keyring,
+        hospital: HospitalId,
+        operations: Arc<FileOperations>,
+    ) -> io::Result<Self> {
         let mut options = File::options();
         let file = options
             .read(true)
@@ -87,9 +95,14 @@ impl EncryptedFile {
         let key = LessSafeKey::new(key.map_err(Error::other)?);
         Ok(Self {
             file,
+            operations,
             key,
             nonce_prefixes: Mutex::default(),
         })
+    }
+
+    fn access_file<T>(&self, operation: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
+        self.operations.run_operation(|| operation(&self.file))
     }
 
     fn lock_nonce_prefix(&self, index: u64) -> MappedMutexGuard<'_, Option<NonZeroU64>> {
@@ -101,8 +114,7 @@ impl EncryptedFile {
 
     fn read_block(&self, index: u64) -> io::Result<Block> {
         let mut block = [0; BLOCK_SIZE];
-        self.file
-            .read_exact_at(&mut block, compute_block_offset(index))?;
+        self.access_file(|file| file.read_exact_at(&mut block, compute_block_offset(index)))?;
         Ok(block)
     }
 
@@ -122,8 +134,7 @@ impl EncryptedFile {
 impl StorageBackend for EncryptedFile {
     fn len(&self) -> Result<u64, BackendError> {
         let size = self
-            .file
-            .metadata()?
+            .access_file(File::metadata)?
             .len()
             .saturating_sub(HEADER_SIZE as u64);
         Ok(size / BLOCK_SIZE as u64 * PAGE_SIZE as u64)
@@ -141,11 +152,11 @@ impl StorageBackend for EncryptedFile {
     fn set_len(&self, size: u64) -> Result<(), BackendError> {
         let block_count = size.div_ceil(PAGE_SIZE as u64);
         self.nonce_prefixes.lock().truncate(block_count as usize);
-        Ok(self.file.set_len(compute_block_offset(block_count))?)
+        Ok(self.access_file(|file| file.set_len(compute_block_offset(block_count)))?)
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        Ok(self.file.sync_data()?)
+        Ok(self.access_file(File::sync_data)?)
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
@@ -166,8 +177,7 @@ impl StorageBackend for EncryptedFile {
                 self.key
                     .seal_in_place_separate_tag(Nonce::from(&nonce), associated_data, page);
             tag.copy_from_slice(result.map_err(Error::other)?.as_ref());
-            self.file
-                .write_all_at(&block, compute_block_offset(index))?;
+            self.access_file(|file| file.write_all_at(&block, compute_block_offset(index)))?;
             *self.lock_nonce_prefix(index) = Some(get_nonce_prefix(&block));
         }
         Ok(())

@@ -6,6 +6,7 @@
 mod database;
 mod encrypted_file;
 mod error;
+mod file_operations;
 mod index;
 mod indexer;
 mod lister;
