@@ -4,7 +4,6 @@ import contextlib
 import json
 import re
 import shutil
-import tarfile
 from collections.abc import Iterator
 
 from cluster import BINARY, PREVIOUS_BINARY, REPOSITORY, Cluster, run_command, start_cluster
@@ -17,8 +16,7 @@ def extract_fixture(cluster: Cluster) -> None:
     template = cluster.description
     for path in cluster.directory.iterdir():
         shutil.rmtree(path) if path.is_dir() else path.unlink()
-    with tarfile.open(FIXTURE_PATH) as archive:
-        archive.extractall(cluster.directory, filter="data")
+    run_command("tar", "--extract", "--no-same-owner", "--file", FIXTURE_PATH, "--directory", cluster.directory)
     replacements = {cluster.description["settings"]["directory"]: str(cluster.directory)}
     template_processes = {process["name"]: process for process in template["processes"]}
     for process in cluster.list_processes():
