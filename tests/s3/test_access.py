@@ -1,5 +1,6 @@
 """Access keys, their rights and the audit log."""
 
+import contextlib
 import json
 from pathlib import Path
 
@@ -204,7 +205,9 @@ def test_keys_change_on_every_gateway_without_a_restart(cluster):
     assert key["access_key"] not in cluster.run_gateway_command("access-key", "list")
     for path in Path(cluster.directory).rglob("*"):
         if path.is_file() and path.parts[len(cluster.directory.parts)].startswith(("catalog", "gateway")):
-            assert key["secret_key"].encode() not in path.read_bytes(), path
+            # A running process can rename its temporary file, or purge a log file.
+            with contextlib.suppress(FileNotFoundError):
+                assert key["secret_key"].encode() not in path.read_bytes(), path
 
 
 def test_audit_log_records_a_request_whose_client_left_before_it_was_read(cluster, raw, bucket):
