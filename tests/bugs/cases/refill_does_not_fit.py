@@ -4,7 +4,7 @@ disk 20% full. Needs root.
 
 from pathlib import Path
 
-from harness import MIB, is_running, log_message, run_case, wait_until
+from harness import MIB, is_running, log_message, require_root, run_case, wait_until
 from known_support import (
     IS_CONTROL,
     create_cluster,
@@ -20,6 +20,7 @@ FILL_PERCENT = 20 if IS_CONTROL else 82
 
 
 def check_refill():
+    require_root()
     with create_cluster("refill-space", settings={"catalog.storage.retained_log_bytes": MIB}) as cluster:
         require_success(cluster.create_client(), "PUT", "/scans/")
 
