@@ -12,6 +12,9 @@
 | Keep every ticket open until its outcome | Limits every key to one write per commit |
 | Take the new ticket before the sleep | Fails for a write that waits in two seconds |
 
+**Measured.** On a busy machine, 32 connections for 8 s, three runs each: 217, 129 and 5 refusals before, and none of 10,526 writes after. One earlier run under heavier load had 31 of 1,286.
+With 128 Python threads there, 6 to 22% still failed, and 6 to 16% without versioning, which points to stalls of the gateway.
+
 **Remains.** A later ticket can be logged in the next second before the refusal is applied. The refused write then takes a new ticket, and gets 503 only if it has by then waited for over 0.2 s,
 which takes slow commits or about 500 waiting writes. A gateway that stops during the wait delays the key's writes for 5 s.
 

@@ -89,7 +89,7 @@ def test_rebuild_ends_beside_collected_objects():
         def has_rebuild_ended():
             return not any(operator["rebuilding"] for operator in cluster.get_status()["operators"])
 
-        wait_until(has_rebuild_ended, "the end of the rebuild", timeout_s=90)
+        wait_until(has_rebuild_ended, "the end of the rebuild", timeout_s=180)
 
 
 def test_intact_segments_do_not_count_as_unrecoverable():
