@@ -210,10 +210,6 @@ pub enum InternalCommand {
         #[n(2)]
         has_new_record: Option<bool>,
     },
-    /// From `FeatureLevel::GUARDED_ERASURE`. An administrator has confirmed a replica's disk, which
-    /// restarts the catalog without a new restart epoch.
-    #[n(461)]
-    RecordRestart,
     /// From `LOSS_TIMER_LEVEL`. Replaces the timers from which the next leader starts.
     #[n(480)]
     SetLossTimers(#[n(0)] LossTimers),

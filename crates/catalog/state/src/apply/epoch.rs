@@ -28,7 +28,7 @@ impl ApplyTransaction {
         Ok(())
     }
 
-    pub(super) fn record_restart(&mut self) -> StateResult<()> {
+    fn record_restart(&mut self) -> StateResult<()> {
         if !self.get_rules().records_shared_seconds {
             return Ok(());
         }

@@ -361,7 +361,6 @@ impl ApplyTransaction {
             InternalCommand::StartBranch(branch) => self.start_branch(*branch),
             InternalCommand::SetEpochRecord(record) => self.set_epoch_record(record),
             InternalCommand::RecordRollback(gateway) => self.record_rollback(*gateway),
-            InternalCommand::RecordRestart => Ok(self.record_restart()?),
             InternalCommand::ConfirmHistory {
                 gateway,
                 branch,

@@ -193,9 +193,7 @@ fn closure_of_a_lease_confirms_no_other_lease_of_its_gateway() {
         let response = catalog.harness.run_query(CALLER, build_lookup("old"));
         response.unwrap().lost_until_unix_ms.is_some()
     };
-    start_epoch(&catalog, 0);
-    let command = InternalCommand::RecordRestart;
-    catalog.harness.apply_internal(command).unwrap();
+    start_epoch(&catalog, 1);
     let leases = catalog.harness.machine.get_view().list_unclosed_leases();
     let leases = leases.unwrap().into_iter().rev();
     for unclosed in leases.filter(|unclosed| unclosed.lease.gateway == WRITER) {
