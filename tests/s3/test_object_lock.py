@@ -130,7 +130,7 @@ def test_lock_that_cannot_apply_is_refused(cluster, s3, bucket):
         for lock in [{}, {"ObjectLockRetainUntilDate": datetime(2001, 1, 1, tzinfo=UTC)}]:
             with expect_error("InvalidArgument"):
                 request(Bucket=bucket, Key="k", ObjectLockMode="GOVERNANCE", **lock)
-    with expect_error("BucketAlreadyOwnedByYou"):
+    with expect_error("InvalidBucketState"):
         s3.create_bucket(Bucket=plain, ObjectLockEnabledForBucket=True)
     s3.create_bucket(Bucket=bucket, ObjectLockEnabledForBucket=True)
     assert list_versions(s3, plain) == list_versions(s3, bucket) == []

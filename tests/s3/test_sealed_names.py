@@ -74,7 +74,7 @@ def test_location_selects_the_form_of_a_new_bucket(s3, bucket):
     create_bucket(s3, "sealed-names", sealed)
     s3.create_bucket(Bucket=sealed)
     for option, existing in [("plain-names", sealed), ("sealed-names", plain)]:
-        with expect_error("BucketAlreadyOwnedByYou"):
+        with expect_error("InvalidBucketState"):
             create_bucket(s3, option, existing)
     for option in ["sealed", "sealed_names", "Sealed-Names", "seeled-names"]:
         with expect_error("InvalidLocationConstraint"):

@@ -400,6 +400,10 @@ pub struct AffectedObject {
     #[cbor(n(4), default)]
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_key_sealed: bool,
+    /// Whether it is an unfinished multipart upload. The object of `key`, if any, is another one.
+    #[cbor(n(5), default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_upload: bool,
 }
 
 /// A position in the list of affected objects. The default is its start.

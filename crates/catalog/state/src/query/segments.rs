@@ -102,6 +102,7 @@ impl View {
             key: name.key,
             is_key_sealed: bucket.sealed_names.is_some(),
             version_id: name.version.map(|version| version.to_string()),
+            is_upload: self.find_modification_time(id)?.is_none(),
         }))
     }
 

@@ -333,7 +333,8 @@ fn status_names_objects_and_uploads_with_unrecoverable_segments() {
         report.repair.unrecoverable_count = 2;
         report.unrecoverable_segments = segments
     });
-    let expected = ["a", "b"].map(|key| AffectedObject {
+    let mut expected = ["a", "b"].map(|key| AffectedObject {
+        is_upload: key == "b",
         is_key_sealed: false,
         hospital: GATEWAY.hospital,
         bucket: BUCKET.into(),
@@ -347,6 +348,7 @@ fn status_names_objects_and_uploads_with_unrecoverable_segments() {
         .mutate_now(build_complete("b", upload, &[part], &tail))
         .unwrap();
     leader.harness.put_object("a");
+    expected[1].is_upload = false;
     assert_eq!(leader.get_status().unrecoverable_objects, expected[1..]);
 }
 

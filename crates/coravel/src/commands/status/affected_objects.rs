@@ -111,13 +111,18 @@ fn format_object(object: &AffectedObject) -> String {
         .as_ref()
         .map(|id| format!(" version {}", id.escape_debug()));
     format!(
-        "hospital {}: {name:?}{}{}",
+        "hospital {}: {name:?}{}{}{}",
         object.hospital,
         if object.is_key_sealed {
             " (sealed key)"
         } else {
             ""
         },
-        version.unwrap_or_default()
+        version.unwrap_or_default(),
+        if object.is_upload {
+            " (unfinished upload)"
+        } else {
+            ""
+        }
     )
 }

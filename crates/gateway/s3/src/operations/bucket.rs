@@ -16,6 +16,7 @@ const MAX_CORS_RULE_COUNT: usize = 100;
 const MAX_CORS_SIZE: usize = 64 * 1024;
 
 /// Succeeds if `bucket`, which a creation has found to exist, has the options of that creation.
+/// The error is not `BucketAlreadyOwnedByYou`, which clients treat as a success.
 async fn check_existing_bucket(
     client: &Client,
     bucket: &str,
@@ -33,7 +34,7 @@ async fn check_existing_bucket(
     let entry = entry.into_s3()?;
     if is_locked && !entry.versioning.is_some_and(|state| state.is_lock_enabled) {
         return Err(s3_error!(
-            BucketAlreadyOwnedByYou,
+            InvalidBucketState,
             "the bucket exists, and does not have Object Lock"
         ));
     }

@@ -51,7 +51,7 @@ pub(super) fn check_names_option(entry: &BucketEntry, is_sealed: bool) -> S3Resu
         PLAIN_OPTION
     };
     Err(s3_error!(
-        BucketAlreadyOwnedByYou,
+        InvalidBucketState,
         "the bucket exists, and does not have {option}"
     ))
 }
