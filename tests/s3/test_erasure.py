@@ -289,6 +289,8 @@ def test_finished_large_request_does_not_cover_other_lost_writes():
         # More than one chunk of a request.
         put_objects(s3, bucket, "other/", 520, 100)
         cluster.wait_for_full_redundancy()
+        # A settled request, so that the nodes have a head that the backup lacks.
+        s3.delete_bucket(Bucket=cluster.create_bucket())
         restore_catalog(cluster, backup_path)
 
         collect_receipt(cluster, FAILED, f"s3://{bucket}/scan", "--receipt-only", *WAIT)

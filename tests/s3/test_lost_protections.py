@@ -171,6 +171,8 @@ def test_object_restore_refuses_a_time_whose_writes_may_be_lost() -> None:
         put_version(s3, bucket, "report", b"final")
         time = read_time()
         cluster.wait_for_full_redundancy()
+        # A settled request, so that the nodes have a head that the backup lacks.
+        s3.delete_bucket(Bucket=cluster.create_bucket())
         restore_catalog(cluster, backup_path)
         put_version(s3, bucket, "report", b"final")
 
