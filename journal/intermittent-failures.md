@@ -32,6 +32,23 @@ Two later failures were tests that did not wait for their premise. Each was foun
 | A receipt just after `upgrade finalize` also listed `lease_before_rollback`, in 2 of 3 runs | A lease from before the full stop counts until its gateway's first report at level 10 | The test waits for that report |
 | `node drain` after a restore found no eligible node, in 1 of 3 runs | `writable` needs only five owners of one group, and the other node of that operator had not reported | The test waits for all nodes |
 
+## Delays that expose a missing premise
+
+A busy machine slows a test as much as its cluster, so it hides the races of an idle one. Three delays that slow only some steps were tried on the Rust tests, without being committed.
+
+| Method | Runs | Found |
+|---|---|---|
+| Plain repetition, at a load of 100 to 900 | 4,776 | Nothing |
+| A preloaded library delays each fsync by up to 10 or 30 ms | 187 | Nothing |
+| `Stream::send_message` delays a seeded quarter of the message types, except Raft's, by up to 40 to 200 ms | 2,257, of 458 tests | [Bug 1701](bugs/bug-1701-scrub-test-needs-an-index.md) |
+| The leader starts each change of the lease's roster 4 s late | 61 | The first of the following |
+
+Two tests failed only under these delays, and are unchanged:
+
+- `boundary_sizes_repair_to_the_same_bytes_and_decode_from_all_subsets` wipes each node once the previous one is repaired. Full redundancy does not include the roster, so three wipes within one change
+  end the lease. That needs a change that outlasts two repairs and verifications, 1.1 s in that run, while the catalog commits their registrations.
+- `reads_that_name_a_future_map_take_no_read_permit` sends 2,000 requests in sequence, and the delay applied to each.
+
 ## The upgrades under load
 
 They check availability before any gateway is upgraded. So only released gateways refuse, and the rule for clock drift, which 0.9.0 lacks, has no part in it.
