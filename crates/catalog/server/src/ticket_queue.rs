@@ -130,24 +130,9 @@ impl<W> TicketQueue<W> {
         self.remove_expired_tickets(now);
         let time = catalog_time.max(TicketTime(self.last_time.0 + 1));
         self.last_time = time;
-        self.open_ticket(gateway, time, resources, now);
-        time
-    }
-
-    /// Makes the ticket `time` delay later mutations, unless it does already or has not been issued.
-    pub fn open_ticket(
-        &mut self,
-        gateway: GatewayId,
-        time: TicketTime,
-        resources: Vec<Resource>,
-        now: Instant,
-    ) {
-        if time > self.last_time || self.tickets.contains_key(&time) {
-            return;
-        }
         let count = self.resource_counts.entry(gateway.hospital).or_default();
         if resources.is_empty() || *count + resources.len() > MAX_RESOURCES_PER_HOSPITAL {
-            return;
+            return time;
         }
         *count += resources.len();
         let entries = resources.iter().map(|&resource| (resource, time));
@@ -160,6 +145,28 @@ impl<W> TicketQueue<W> {
             watchers: Vec::new(),
         };
         self.tickets.insert(time, ticket);
+        time
+    }
+
+    /// Lets later mutations pass a ticket whose own is logged, until `resume_ticket`.
+    pub fn suspend_ticket(&mut self, gateway: GatewayId, time: TicketTime) {
+        let ticket = self.tickets.get_mut(&time);
+        if let Some(ticket) = ticket.filter(|ticket| ticket.gateway == gateway) {
+            ticket.watchers.clear();
+            for &resource in &ticket.resources {
+                self.by_resource.remove(&(resource, time));
+            }
+        }
+    }
+
+    /// Has no effect on a ticket that its gateway has released meanwhile.
+    pub fn resume_ticket(&mut self, gateway: GatewayId, time: TicketTime, now: Instant) {
+        let ticket = self.tickets.get_mut(&time);
+        if let Some(ticket) = ticket.filter(|ticket| ticket.gateway == gateway) {
+            ticket.expires_at = now + TICKET_TIMEOUT;
+            let entries = ticket.resources.iter().map(|&resource| (resource, time));
+            self.by_resource.extend(entries);
+        }
     }
 
     /// Restarts the timeout of a ticket whose mutation is being prepared.
@@ -351,25 +358,31 @@ mod tests {
     }
 
     #[test]
-    fn reopened_ticket_delays_only_later_tickets_until_it_expires() {
+    fn resumed_ticket_delays_later_ones_unless_it_was_released_or_has_expired() {
         let (now, resources) = (Instant::now(), [Resource(0)]);
-        let mut queue = Queue::new(TicketTime(0), now);
-        let [first, second, third] = [(); 3].map(|()| issue_ticket(&mut queue, &resources, now));
-        for time in [first, second] {
-            queue.release_ticket(GATEWAY, time);
+        for (is_released, elapsed, expected) in [
+            (false, Duration::ZERO, true),
+            (true, Duration::ZERO, false),
+            (false, TICKET_TIMEOUT, false),
+        ] {
+            let mut queue = Queue::new(TicketTime(0), now);
+            let [first, second] = [(); 2].map(|()| issue_ticket(&mut queue, &resources, now));
+            let watcher = Rc::new(());
+            queue.poll_mutation(GATEWAY, second, &resources, now, || watcher.clone());
+            assert_eq!(Rc::strong_count(&watcher), 2);
+            queue.suspend_ticket(GATEWAY, first);
+            assert_eq!(Rc::strong_count(&watcher), 1);
+            assert!(!is_delayed(&mut queue, second, &resources, now));
+            if is_released {
+                queue.release_ticket(GATEWAY, first);
+            }
+            queue.resume_ticket(GATEWAY, first, now);
+            assert!(!is_delayed(&mut queue, first, &resources, now));
+            assert_eq!(
+                is_delayed(&mut queue, second, &resources, now + elapsed),
+                expected
+            );
         }
-        for time in [second, second, TicketTime(third.0 + 1)] {
-            queue.open_ticket(GATEWAY, time, resources.to_vec(), now);
-        }
-        assert_eq!(queue.resource_counts[&GATEWAY.hospital], 2);
-        assert!(!is_delayed(&mut queue, first, &resources, now));
-        assert!(is_delayed(&mut queue, third, &resources, now));
-        assert!(!is_delayed(
-            &mut queue,
-            third,
-            &resources,
-            now + TICKET_TIMEOUT
-        ));
     }
 
     #[test]

@@ -69,9 +69,9 @@ pub async fn commit_in_ticket_order(
 ) -> Result<CommandOutcome, CatalogFailure> {
     let (tickets, ticket) = (&leadership.tickets, order.ticket);
     let row_count = estimate_row_count(replica, gateway, &mutation.operation).await?;
-    let resources = Resource::list_for_operation(gateway.hospital, &mutation.operation);
     // Another branch's ticket is logged too, because its request ID may have an outcome.
     if ticket.branch == tickets.branch {
+        let resources = Resource::list_for_operation(gateway.hospital, &mutation.operation);
         let wait = tickets.wait_for_predecessors(gateway, ticket.time, &resources);
         match leadership.ended.run_until_cancelled(wait).await {
             None => return Err(build_unavailable("the leader changed")),
@@ -90,13 +90,13 @@ pub async fn commit_in_ticket_order(
         move |replica, mutation| date_mutation(replica, &leadership, gateway, mutation),
     )?;
     if !order.is_kept_on_refusal {
-        tickets.release_ticket(gateway, ticket);
+        tickets.suspend_ticket(gateway, ticket);
     }
     let outcome: CommandOutcome = commit.await?.into_iter().collect();
-    if order.is_kept_on_refusal && outcome.is_ok() {
-        tickets.release_ticket(gateway, ticket);
-    } else if let Err(Refusal::DatesExhausted { .. }) = outcome {
-        tickets.reopen_ticket(gateway, ticket, resources);
+    match outcome {
+        Err(Refusal::DatesExhausted { .. }) => tickets.resume_ticket(gateway, ticket),
+        Err(_) if order.is_kept_on_refusal => {}
+        _ => tickets.release_ticket(gateway, ticket),
     }
     Ok(outcome)
 }

@@ -48,11 +48,17 @@ impl Tickets {
         }
     }
 
-    /// Keeps later mutations of `resources` behind one that its gateway sends again.
-    pub fn reopen_ticket(&self, gateway: GatewayId, ticket: Ticket, resources: Vec<Resource>) {
+    pub fn suspend_ticket(&self, gateway: GatewayId, ticket: Ticket) {
+        if ticket.branch == self.branch {
+            self.queue.lock().suspend_ticket(gateway, ticket.time);
+        }
+    }
+
+    /// Keeps later mutations behind one that its gateway sends again.
+    pub fn resume_ticket(&self, gateway: GatewayId, ticket: Ticket) {
         if ticket.branch == self.branch {
             let mut queue = self.queue.lock();
-            queue.open_ticket(gateway, ticket.time, resources, Instant::now());
+            queue.resume_ticket(gateway, ticket.time, Instant::now());
         }
     }
 
