@@ -53,8 +53,8 @@ pub struct Acknowledgements {
     /// The `version` that is durable. `None` if there is no record, or its fsync is stalled.
     synced_version: watch::Sender<Option<u64>>,
     has_record: AtomicBool,
-    /// The record had no position when it was opened, and no leader has been told.
-    pub(crate) is_record_new: AtomicBool,
+    /// The record was absent or damaged, and no leader has been told. Until then it is not written.
+    is_record_new: AtomicBool,
     is_settlement_deferred: AtomicBool,
 }
 
@@ -77,6 +77,16 @@ impl Acknowledgements {
     /// Returns whether `open_record` has added the positions of earlier runs.
     pub(crate) fn has_record(&self) -> bool {
         self.has_record.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn is_record_new(&self) -> bool {
+        self.is_record_new.load(Ordering::Acquire)
+    }
+
+    /// Call it once a leader has the report that the record is new.
+    pub(crate) fn mark_record_reported(&self) {
+        self.is_record_new.store(false, Ordering::Release);
+        self.list.send_modify(|list| list.version += 1);
     }
 
     /// Declares that this process uploads nothing, and calls `settle_mutations` at its end.
@@ -161,7 +171,7 @@ impl Acknowledgements {
             payload => decode_value(payload).map_err(io::Error::other)?,
         };
         self.is_record_new
-            .store(positions.is_empty(), Ordering::Release);
+            .store(payload.is_empty(), Ordering::Release);
         self.add_earlier_positions(positions);
         self.has_record.store(true, Ordering::Release);
         let version = Some(self.list.borrow().version);
@@ -220,6 +230,9 @@ impl RecordWriter {
     fn write_positions(&self) {
         let mut is_failing = self.is_write_failing.lock();
         let PositionList { positions, version } = self.acknowledgements.list.borrow().clone();
+        if positions.is_empty() && self.acknowledgements.is_record_new() {
+            return;
+        }
         let result = self.record.write_payload(&encode_value(&positions));
         if let (Err(error), false) = (&result, *is_failing) {
             tracing::error!(%error, "cannot record the last acknowledged mutation");
@@ -294,6 +307,33 @@ mod tests {
             acknowledgements.list_positions(),
             [&earlier[1..], &[latest]].concat()
         );
+    }
+
+    #[tokio::test]
+    async fn record_without_a_position_is_new_until_it_has_been_reported() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("record");
+        for (expected, is_reported) in [(true, false), (true, true), (false, false)] {
+            let acknowledgements = Arc::new(Acknowledgements::default());
+            drop(
+                acknowledgements
+                    .clone()
+                    .open_record(path.clone())
+                    .await
+                    .unwrap(),
+            );
+            assert_eq!(acknowledgements.is_record_new(), expected);
+            if is_reported {
+                acknowledgements.mark_record_reported();
+            }
+            let writer = RecordWriter {
+                acknowledgements,
+                record: UnsyncedRecord::open(&path).unwrap().0,
+                is_write_failing: Mutex::new(false),
+                is_sync_failing: Mutex::new(false),
+            };
+            writer.write_positions();
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -207,6 +207,10 @@ impl CatalogClient {
         }
         let min_position = self.compute_min_position(&command);
         let is_mutation = min_position.is_some();
+        if is_mutation && self.acknowledgements.is_record_new() {
+            // With this mutation's position, the record would not be new after a restart.
+            Box::pin(self.report_positions(true)).await?;
+        }
         let request = CatalogRequest::Command(command, self.get_fence(), positions);
         let undecided_count = AtomicUsize::new(0);
         let result = loop {
@@ -271,13 +275,14 @@ impl CatalogClient {
     pub(crate) async fn report_positions(&self, is_complete: bool) -> Result<(), CatalogError> {
         let positions = self.list_reportable_positions();
         if is_complete || !positions.is_empty() {
-            let is_record_new = &self.acknowledgements.is_record_new;
-            let is_new = is_complete && is_record_new.load(Relaxed);
+            let is_new = is_complete && self.acknowledgements.is_record_new();
             let [complete_flag, new_flag] = [is_complete, is_new].map(|flag| flag.then_some(true));
             let request = CatalogRequest::ReportPositions(positions, complete_flag, new_flag);
             let (IncludedPositions(included), _) =
                 self.send_idempotent(Route::Leader, &request).await?;
-            is_record_new.fetch_and(!is_new, Relaxed);
+            if is_new {
+                self.acknowledgements.mark_record_reported();
+            }
             self.acknowledgements
                 .remove_implied_positions(&included.unwrap_or_default());
         }

@@ -86,10 +86,6 @@ pub async fn check_positions(
         reports.recorded_gateways.lock().insert(gateway);
     }
     if is_complete {
-        let update = leadership.run_on_monitor(replica, move |monitor, state| {
-            monitor.handle_position_check(state, gateway)
-        });
-        update.await?;
         let state = replica.state.clone();
         let is_awaited = run_blocking(move || state.awaits_confirmation(gateway)).await;
         if is_awaited.map_err(|error| replica.stop_with_error(error))? {
@@ -103,6 +99,11 @@ pub async fn check_positions(
                 .await
                 .map(drop)?;
         }
+        // The monitor may end the gateway's leases, so a new record must have marked them first.
+        let update = leadership.run_on_monitor(replica, move |monitor, state| {
+            monitor.handle_position_check(state, gateway)
+        });
+        update.await?;
     }
     record_lost_positions(&mut reports.positions.lock(), gateway, lost, is_complete);
     Ok(IncludedPositions(has_branch.then_some(included)))
