@@ -7,3 +7,5 @@
 **Fix.** It keeps the error, so writes get 500 too.
 
 **Test.** `test_bucket_with_a_lost_name_key_delays_no_other_lifecycle_rule`.
+
+A second model tester showed that CreateMultipartUpload still got 503, because its ticket has no key. It now reads the bucket's form first, and the same test checks it.

@@ -114,6 +114,7 @@ def test_bucket_with_a_lost_name_key_delays_no_other_lifecycle_rule(cluster, s3,
     wait_until(lambda: not list_versions(survivor, bucket, "DeleteMarkers"), "the expiry", timeout_s=55)
     raw = RawClient(cluster, 1)
     assert [raw.send_signed(method, "/lost/k").status for method in ["GET", "PUT", "DELETE"]] == [500] * 3
+    assert raw.send_signed("POST", "/lost/k?uploads").status == 500
 
 
 def test_running_gateway_seals_nothing_with_a_key_that_is_declared_lost(cluster, bucket):

@@ -48,6 +48,8 @@ impl Client {
         attributes: &ObjectAttributes,
         tags: &Tags,
     ) -> Result<UploadId> {
+        // The ticket has no key, so a lost name key would first fail the commit, as an outage.
+        self.0.translator.get_form(&name.bucket).await?;
         // The leading 48 bits make a key's uploads list in the order of their creation.
         let id = u128::from(read_wall_clock_ms()) << 80 | rand::random::<u128>() >> 48;
         let upload = UploadId(id.to_be_bytes());
