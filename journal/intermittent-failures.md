@@ -74,3 +74,7 @@ The tests allow 1 in 100, so they bound a latency, and running them alone is rig
 The case needs about 450 CPU-seconds, and the runner ends each case after 300 s. It took 108 s on 8 cores, so it times out with fewer than two, although it progresses.
 Each of its 24,000 irreparable projections fails in about ten attempts, and the last five fetch one stripe each. Trying a chain with the
 reported helper last would save an estimated third, and was not built.
+
+At a load average of 115 it also failed after 30 s without progress, with 431 attempts in flight. Its counters reach their caps before the scrub's last attempts end:
+in a run that passed, the nodes made 28,000 to 40,000 attempts each after 89% or more of their segments counted as unrecoverable. The attempts now count as progress too, up to those of one pass,
+so an endless scrub still fails.

@@ -17,13 +17,17 @@ PENDING_METRIC = "coravel_repair_pending_segments"
 # Three times the 10 s without a restored byte after which a node stops waiting. The scrub runs at background
 # priority, so its total duration depends on the machine's load.
 STALL_TIMEOUT_S = 30
+# The attempts after which a node parks a segment. It may count all as unrecoverable before their last attempts.
+MAX_ATTEMPT_COUNT = 16
 
 
 def read_progress(cluster):
-    """Return each node's verified bytes, damaged projections and failed repairs, limited to those of one pass."""
+    """Return each node's verified bytes, damaged projections, failed repairs and attempts, up to those of one pass."""
     counters = []
     for metrics in map(cluster.get_metrics, cluster.list_names("node")):
+        attempts = [count for name, count in metrics.items() if name.startswith("coravel_repair_attempts_total")]
         counters += [
+            min(sum(attempts), MAX_ATTEMPT_COUNT * OBJECT_COUNT),
             min(metrics["coravel_node_scrubbed_bytes_total"], OBJECT_COUNT * OBJECT_SIZE),
             min(metrics[PENDING_METRIC], OBJECT_COUNT),
             min(metrics["coravel_repair_unrecoverable_segments"], OBJECT_COUNT),
