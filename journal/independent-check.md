@@ -98,6 +98,14 @@ one's key; it used a key of 0.6.0 for Object Lock, for which the changelog says 
   pages, and erasure after a restore or at the end of a grace period.
 - The directed assertions had no planted violations. The scans for bytes and names have positive controls.
 
+## With proxies, rights and an old catalog
+
+Another model that wrote none of the code extended a tester's recorder with HAProxy, limited keys and their revocation, form uploads, overload, clock steps, and an old catalog beside a restored one.
+**On commit f55b400b, 443,000 requests under 74 faults showed no violation**, and the checker detected all 40 planted kinds. Three earlier runs, with about a million requests,
+each had a report that was a fault of the harness or its model, or documented behaviour. It did not check power loss, scale, latency, operators that lie, upgrades, TLS or quotas.
+
+One lead is open: after `accept-loss --through`, `status` named no lost writes when all nodes had been killed in a cluster under 10 s old, and the writing gateway was absent.
+
 ## Earlier checks
 
 Three checks of earlier releases, each by another model, are in this file at commit 68c6668c. None found a lost write or a

@@ -42,4 +42,13 @@ Neither failure showed a loss or a wrong answer, and neither cause is establishe
 - **`five_thousand_repairs_*`** had 28 nodes on 8 CPUs that other work shared. One run did not reach the pause. In the others, the repairs with four helpers were unfinished after 60 s, and the targets called running helpers unreachable.
   That fits a lack of CPU time, but a regression is not excluded: the test last passed for 0.6.0, and a run with 0.9.0's binary did not reach the pause either. It needs an idle machine.
 
-**Not run:** `twenty_thousand_repairs_*`, `thousand_nodes_*` and `test_rebuild_latency.py`, which need the whole machine.
+## On a quiet machine
+
+One run each, with the release build of f55b400b, at load averages of 12 to 31.
+
+| Test | Result |
+|---|---|
+| `five_thousand_repairs_*` | Passed, in 185 s |
+| `twenty_thousand_repairs_*` | **Failed** in its third pause, that of a whole operator. The targets counted all 21,000 projections as restored, and still had 77 attempts in flight after 60 s, under the test's rate ceiling. The cause is not established |
+
+**Not run:** `thousand_nodes_*` and `test_rebuild_latency.py`, which need the whole machine.
